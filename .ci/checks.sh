@@ -100,6 +100,8 @@ check_extended() {
 	run_acceptance_tests -namespaces -run '^Test(NetworkFaults|RequestsOnFaultyLinks|RequestsRaceDoubleCutoffs|RandomSplits)$'
 	tools/llama/install
 	run_acceptance_tests -model "$PWD/bin/llama/models/smollm2.gguf" -llama-library "$PWD/bin/llama/lib" -run '^TestRealModel$'
+	tools/sglang/install
+	go test -count=1 ./test/upstream -run TestStockServer -serve "$PWD/tools/sglang/serve"
 	go test ./test -count=1 -exhaustive
 	install_debian_package mkfs.xfs xfsprogs
 	unshare --mount go test ./internal/operations/cli -count=1 -timeout 30m -run PowerCuts -power-cuts 20

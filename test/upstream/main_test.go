@@ -55,11 +55,11 @@ type testCluster struct {
 	url, model string
 }
 
-func startCluster(t testing.TB, servers []server) *testCluster {
+func startCluster(t testing.TB, servers []server, nodeArguments ...string) *testCluster {
 	mustSucceed(t, buildBinaries())
 	directory, err := os.MkdirTemp(t.ArtifactDir(), "cluster")
 	mustSucceed(t, err)
-	options := cluster.Options{Executable: filepath.Join(binaryDirectory, "tandem"), Directory: directory, NodeCount: 3}
+	options := cluster.Options{Executable: filepath.Join(binaryDirectory, "tandem"), Directory: directory, NodeCount: 3, NodeArguments: nodeArguments}
 	for _, server := range servers {
 		options.Upstreams = append(options.Upstreams, server.getURL())
 	}

@@ -74,7 +74,7 @@ func (o *Options) DependsOnModel() bool {
 func (p *Plan) applyModel(model api.Model) *api.Error {
 	const plainTextCause = "is not supported by the test model %q, which generates only plain text; use fake-agent"
 	for _, option := range model.LimitedOptions {
-		if name, _, _ := strings.Cut(option, "."); slices.Contains(p.samplingPaths, name) || name == "cache_salt" && p.CacheSalt != 0 {
+		if name, _, _ := strings.Cut(option, "."); slices.Contains(p.samplingPaths, name) || name == "cache_salt" && p.CacheSalt != 0 || name == "seed" && p.HasSeed {
 			p.ignoredPaths = append(p.ignoredPaths, option)
 		}
 	}

@@ -63,24 +63,13 @@ func describeTools(tools []engine.Tool, escapeText func(string) string) string {
 	return text.String()
 }
 
-// inlineLaterSystemMessages makes each system message but the first a user's text, for a template that would
-// refuse, omit or move it. It joins adjacent messages of the user, so that the roles alternate.
 func inlineLaterSystemMessages(messages []message) (result []message) {
-	for len(messages) > 0 {
-		var texts []string
-		for _, current := range messages {
-			if current.Role == engine.RoleSystem && len(result)+len(texts) > 0 {
-				current.Text = "<system>\n" + current.Text + "\n</system>"
-			} else if current.Role != engine.RoleUser {
-				break
-			}
-			texts = append(texts, current.Text)
-		}
-		first := messages[0]
-		if len(texts) > 0 {
-			first.Role, first.Text = engine.RoleUser, strings.Join(texts, "\n\n")
-		}
-		result, messages = append(result, first), messages[max(len(texts), 1):]
+	sources := make([]engine.Message, len(messages))
+	for index, current := range messages {
+		sources[index] = engine.Message(current)
+	}
+	for _, current := range engine.InlineLaterSystemMessages(sources) {
+		result = append(result, message(current))
 	}
 	return result
 }

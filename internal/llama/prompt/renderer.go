@@ -46,10 +46,7 @@ func (r *Renderer) probeTemplate() {
 	system := message{Role: engine.RoleSystem, Text: "probe instruction"}
 	user := message{Role: engine.RoleUser, Text: "probe question"}
 	r.hasSystemRole = r.template.rendersText([]message{system, user}, engine.Parameters{}, system.Text)
-	r.hasLaterSystemRole = r.template.rendersInOrder(
-		engine.RoleSystem, engine.RoleUser, engine.RoleSystem, engine.RoleUser, engine.RoleAssistant,
-		engine.RoleSystem, engine.RoleAssistant, engine.RoleUser, engine.RoleSystem,
-	)
+	r.hasLaterSystemRole = r.template.rendersInOrder(engine.LaterSystemRoles...)
 
 	tool := engine.Tool{Name: "probe", Description: "probe description"}
 	call := engine.ToolCall{ID: "probecall", Name: tool.Name, Arguments: `{"a": 1}`}

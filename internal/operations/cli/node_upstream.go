@@ -12,11 +12,15 @@ import (
 	"github.com/caldera-inference/tandem/internal/operations/cli/flags"
 	"github.com/caldera-inference/tandem/internal/upstream"
 	"github.com/caldera-inference/tandem/internal/upstream/llamaserver"
+	"github.com/caldera-inference/tandem/internal/upstream/sglang"
+	"github.com/caldera-inference/tandem/internal/upstream/vllm"
 )
 
 // upstreamDrivers is the upstream.Config.Drivers of a node.
 var upstreamDrivers = map[string]func(*upstream.Client) upstream.Driver{
 	"llamacpp": llamaserver.New,
+	"sglang":   sglang.New,
+	"vllm":     vllm.New,
 }
 
 func addUpstreamFlags(set *pflag.FlagSet, config *upstream.Config) {

@@ -1,0 +1,69 @@
+package chat
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+
+	"github.com/caldera-inference/tandem/engine"
+	"github.com/caldera-inference/tandem/internal/upstream"
+)
+
+// Choice has the fields of the only choice in an event of any of the servers' streams.
+type Choice struct {
+	Tokens []uint32 `json:"token_ids"`
+	// Text is the output of a text completion, and Delta that of a chat completion.
+	Text  string `json:"text"`
+	Delta struct {
+		Content          string `json:"content"`
+		Reasoning        string `json:"reasoning"`
+		ReasoningContent string `json:"reasoning_content"`
+		ToolCalls        []struct {
+			Function struct {
+				Name      string `json:"name"`
+				Arguments string `json:"arguments"`
+			} `json:"function"`
+		} `json:"tool_calls"`
+	} `json:"delta"`
+	FinishReason string `json:"finish_reason"`
+}
+
+// Event is an event of a stream.
+type Event struct {
+	Choices []Choice `json:"choices"`
+}
+
+// ConvertChoice returns the tokens and output of the event's choice, if any, and reports whether the stream ends with it.
+// Its Finish is never FinishToolCalls. It fails if the server has aborted the request.
+func (e *Event) ConvertChoice() (chunk upstream.Chunk, isLast bool, err error) {
+	if len(e.Choices) == 0 {
+		return chunk, false, nil
+	}
+	choice := &e.Choices[0]
+	switch choice.FinishReason {
+	case "", "length":
+	case "stop", "tool_calls":
+		chunk.Finish = engine.FinishStop
+	default:
+		return chunk, false, fmt.Errorf("the server ended the stream with finish_reason %q", choice.FinishReason)
+	}
+	chunk.Tokens, chunk.Text = choice.Tokens, []byte(choice.Text+choice.Delta.Content)
+	AddDelta(&chunk, engine.DeltaReasoning, cmp.Or(choice.Delta.Reasoning, choice.Delta.ReasoningContent))
+	for _, call := range choice.Delta.ToolCalls {
+		AddDelta(&chunk, engine.DeltaToolName, call.Function.Name)
+		AddDelta(&chunk, engine.DeltaToolArguments, call.Function.Arguments)
+	}
+	return chunk, choice.FinishReason != "", nil
+}
+
+// AddDelta appends text to the deltas of chunk, unless it is empty.
+func AddDelta(chunk *upstream.Chunk, kind engine.DeltaKind, text string) {
+	if text != "" {
+		chunk.Deltas = append(chunk.Deltas, engine.Delta{Kind: kind, Text: []byte(text)})
+	}
+}
+
+// HasToolCall reports whether chunk has a part of a tool call.
+func HasToolCall(chunk upstream.Chunk) bool {
+	return slices.ContainsFunc(chunk.Deltas, func(delta engine.Delta) bool { return delta.Kind != engine.DeltaReasoning })
+}

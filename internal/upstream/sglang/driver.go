@@ -1,0 +1,98 @@
+// Package sglang drives a stock SGLang server.
+//
+// Its text completions stream token IDs, but its parsers read only whole texts. So splitter passes on
+// reasoning and text, and the server parses what follows the start of a tool call. Its chat completions have the
+// grammars, but return token IDs only at their end. They generate the part of a turn that a grammar constrains.
+package sglang
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"sync/atomic"
+
+	"github.com/caldera-inference/tandem/engine"
+	"github.com/caldera-inference/tandem/internal/upstream"
+	"github.com/caldera-inference/tandem/internal/upstream/chat"
+)
+
+type driver struct {
+	client *upstream.Client
+	server atomic.Pointer[server]
+}
+
+// server is immutable after Describe.
+type server struct {
+	ReasoningParser string `json:"reasoning_parser"`
+	ToolParser      string `json:"tool_call_parser"`
+	// MaxInputTokens leaves room for a drafter's tokens, and is less than the model's context if the cache is small.
+	MaxInputTokens  int  `json:"max_req_input_len"`
+	IsDeterministic bool `json:"enable_deterministic_inference"`
+
+	model    string
+	renderer *chat.Renderer
+	format   format
+}
+
+// New returns the driver for the server of client.
+func New(client *upstream.Client) upstream.Driver { return &driver{client: client} }
+
+func (d *driver) Describe(ctx context.Context, models []upstream.Model) (description upstream.Description, err error) {
+	s := &server{model: models[0].ID}
+	if err := d.CheckHealth(ctx); err != nil {
+		return description, fmt.Errorf("%w (Tandem needs SGLang 1.0 or later)", err)
+	}
+	if err := d.client.GetJSON(ctx, "/server_info", s); err != nil {
+		return description, err
+	}
+	if s.renderer, err = chat.NewRenderer(ctx, d.client, d, s.model); err != nil {
+		return description, err
+	}
+	if s.format, err = d.probeFormat(ctx, s); err != nil {
+		return description, err
+	}
+	d.server.Store(s)
+	description = upstream.Description{
+		Vocabulary: fmt.Sprint(s.renderer.Vocabulary, s.ReasoningParser, s.ToolParser, s.format), MaxContextTokens: s.MaxInputTokens,
+		LimitedOptions: []string{"frequency_penalty.failover", "presence_penalty.failover", "repetition_penalty.failover"},
+	}
+	if !s.IsDeterministic {
+		description.LimitedOptions = append(description.LimitedOptions, "seed")
+	}
+	for _, model := range models {
+		description.Models = append(description.Models, model.ID)
+	}
+	return description, nil
+}
+
+// CheckHealth avoids /health, which generates a token and takes at least a second.
+func (d *driver) CheckHealth(ctx context.Context) error { return d.client.GetJSON(ctx, "/ready", nil) }
+
+func (d *driver) Render(ctx context.Context, input engine.Input) ([]uint32, error) {
+	s := d.server.Load()
+	if s.ToolParser == "" && input.Parameters.ToolChoice == engine.ToolChoiceAuto && len(input.Parameters.Tools) > 0 {
+		return nil, fmt.Errorf("%w: tools need a server that is started with --tool-call-parser", engine.ErrInvalidInput)
+	}
+	return s.renderer.Render(ctx, input)
+}
+
+func (d *driver) TokenizeChat(ctx context.Context, request chat.Object) ([]uint32, error) {
+	var response struct {
+		Tokens []uint32 `json:"tokens"`
+	}
+	err := d.client.PostJSON(ctx, "/tokenize", request, &response)
+	return response.Tokens, err
+}
+
+func (d *driver) DecodeTokens(ctx context.Context, _ string, tokens []uint32, skipsControlTokens bool) (string, error) {
+	var response struct {
+		Text string `json:"text"`
+	}
+	err := d.client.PostJSON(ctx, "/detokenize", chat.Object{"tokens": tokens, "skip_special_tokens": skipsControlTokens}, &response)
+	return response.Text, err
+}
+
+func (d *driver) Generate(ctx context.Context, request *upstream.Request, emit func(upstream.Chunk)) error {
+	t := &turn{driver: d, server: d.server.Load(), request: request, emit: emit, tokens: slices.Clip(request.Tokens)}
+	return t.generate(ctx)
+}

@@ -1,0 +1,186 @@
+// Package vllm drives a stock `vllm serve --enable-scale-out`.
+//
+// The server renders a request's prompt and grammar, and streams token IDs together with its parsers' output.
+// It has no field for a turn's earlier output, so gate withholds what a grammar constrains, and replay
+// corrects the parsers of a continued turn.
+package vllm
+
+import (
+	"context"
+	"crypto/sha256"
+	"errors"
+	"fmt"
+	"maps"
+	"net/http"
+	"sync/atomic"
+
+	"github.com/go-json-experiment/json"
+	"github.com/go-json-experiment/json/jsontext"
+	lru "github.com/hashicorp/golang-lru/v2"
+
+	"github.com/caldera-inference/tandem/engine"
+	"github.com/caldera-inference/tandem/internal/upstream"
+	"github.com/caldera-inference/tandem/internal/upstream/chat"
+)
+
+const (
+	renderPath       = "/v1/chat/completions/render"
+	generatePath     = "/inference/v1/generate"
+	chatDerenderPath = "/v1/chat/completions/derender"
+	textDerenderPath = "/v1/completions/derender"
+
+	// planCacheSize is the number of combinations of tools and schemas whose turns start without a further request.
+	planCacheSize = 256
+)
+
+type driver struct {
+	client   *upstream.Client
+	renderer atomic.Pointer[chat.Renderer]
+	plans    *lru.Cache[[sha256.Size]byte, *plan]
+}
+
+// New returns the driver for the server of client.
+func New(client *upstream.Client) upstream.Driver {
+	plans, _ := lru.New[[sha256.Size]byte, *plan](planCacheSize) // The size is positive.
+	return &driver{client: client, plans: plans}
+}
+
+func (d *driver) Describe(ctx context.Context, models []upstream.Model) (upstream.Description, error) {
+	// The route exists in every version that can stream its parsers' output with token IDs.
+	err := d.client.GetJSON(ctx, "/inference/v1/render_fingerprint", nil)
+	if status, _ := errors.AsType[*upstream.StatusError](err); status != nil && (status.Status == http.StatusForbidden || status.Status == http.StatusNotFound) {
+		return upstream.Description{}, fmt.Errorf("%w; Tandem needs vLLM 0.36 or later, started with --enable-scale-out", err)
+	}
+	renderer, err := chat.NewRenderer(ctx, d.client, d, models[0].ID)
+	if err != nil {
+		return upstream.Description{}, err
+	}
+	d.renderer.Store(renderer)
+	d.plans.Purge()
+	description := upstream.Description{
+		Vocabulary: renderer.Vocabulary, MaxContextTokens: models[0].MaxModelLength,
+		LimitedOptions: []string{"frequency_penalty.failover", "presence_penalty.failover"},
+	}
+	for _, model := range models {
+		description.Models = append(description.Models, model.ID)
+	}
+	return description, nil
+}
+
+func (d *driver) CheckHealth(ctx context.Context) error {
+	return d.client.GetJSON(ctx, "/health", nil)
+}
+
+func (d *driver) Render(ctx context.Context, input engine.Input) ([]uint32, error) {
+	return d.renderer.Load().Render(ctx, input)
+}
+
+func (d *driver) TokenizeChat(ctx context.Context, request chat.Object) ([]uint32, error) {
+	var response struct {
+		Tokens []uint32 `json:"token_ids"`
+	}
+	err := d.client.PostJSON(ctx, renderPath, request, &response)
+	return response.Tokens, err
+}
+
+func (d *driver) DecodeTokens(ctx context.Context, model string, tokens []uint32, skipsControlTokens bool) (string, error) {
+	var response chat.Event
+	err := d.client.PostJSON(ctx, textDerenderPath, chat.Object{
+		"model": model, "generate_responses": []chat.Object{newTokenChunk(tokens, "length")},
+		"completion_request": chat.Object{"prompt": ".", "skip_special_tokens": skipsControlTokens, "spaces_between_special_tokens": false},
+	}, &response)
+	if err != nil {
+		return "", err
+	}
+	chunk, _, err := response.ConvertChoice()
+	return string(chunk.Text), err
+}
+
+// plan is the part of a rendered request that does not depend on its messages or sampling options.
+type plan struct {
+	SamplingOptions       map[string]jsontext.Value `json:"sampling_params"`
+	ParseContext          jsontext.Value            `json:"parse_context"`
+	ReasoningParserKwargs jsontext.Value            `json:"reasoning_parser_kwargs"`
+	// IsReasoningEnded reports that a grammar applies from the first token. Otherwise the server looks for the end of reasoning.
+	IsReasoningEnded bool `json:"reasoning_ended"`
+
+	chatRequest jsontext.Value
+	grammar     grammarScope
+}
+
+func (d *driver) getPlan(ctx context.Context, request *upstream.Request) (*plan, error) {
+	if request.IsRaw {
+		return newRawPlan(request.Parameters)
+	}
+	body, err := json.Marshal(chat.NewRequest(request.Model, request.Parameters, chat.ListCallableTools(request.Parameters), chat.PlaceholderMessage),
+		append([]json.Options{json.Deterministic(true)}, chat.JSONOptions...)...)
+	if err != nil {
+		return nil, fmt.Errorf("%w: %w", engine.ErrInvalidInput, err)
+	}
+	key := sha256.Sum256(body)
+	if cached, isCached := d.plans.Get(key); isCached {
+		return cached, nil
+	}
+	result := &plan{chatRequest: body}
+	if err := d.client.PostJSON(ctx, renderPath, result.chatRequest, result); err != nil {
+		return nil, err
+	}
+	result.grammar = findGrammarScope(result)
+	d.plans.Add(key, result)
+	return result, nil
+}
+
+func newRawPlan(parameters engine.Parameters) (*plan, error) {
+	if len(parameters.Schema) == 0 {
+		return &plan{}, nil
+	}
+	outputs, err := json.Marshal(chat.Object{"json": jsontext.Value(parameters.Schema)}, chat.JSONOptions...)
+	return &plan{SamplingOptions: map[string]jsontext.Value{"structured_outputs": outputs}, IsReasoningEnded: true, grammar: grammarAll}, err
+}
+
+func (p *plan) createBody(request *upstream.Request) chat.Object {
+	options := chat.Object{}
+	for name, value := range p.SamplingOptions {
+		options[name] = value
+	}
+	maps.Copy(options, chat.NewSamplingOptions(request.Parameters, request.MaxTokens))
+	options["seed"] = request.Seed
+	body := chat.Object{
+		"model": request.Model, "token_ids": request.Tokens, "sampling_params": options, "stream": true,
+		"output_mode": "derender", "parse_context": p.ParseContext, "reasoning_parser_kwargs": p.ReasoningParserKwargs,
+	}
+	if request.IsRaw {
+		body["output_mode"] = "text"
+	}
+	if p.IsReasoningEnded {
+		body["reasoning_ended"] = true
+	}
+	if request.CacheScope != "" {
+		body["cache_salt"] = request.CacheScope
+	}
+	return body
+}
+
+func (d *driver) Generate(ctx context.Context, request *upstream.Request, emit func(upstream.Chunk)) error {
+	plan, err := d.getPlan(ctx, request)
+	if err != nil {
+		return err
+	}
+	gate := &gate{emit: emit, grammar: plan.grammar, hasToolCall: len(request.State) > 0}
+	var replay *replay
+	if len(request.Tokens) > request.OutputStart {
+		replay = newReplay(d.client, request, plan, gate)
+	}
+	return upstream.PostStream(ctx, d.client, generatePath, plan.createBody(request), func(event *chat.Event) error {
+		chunk, isLast, err := event.ConvertChoice()
+		switch {
+		case err != nil || len(event.Choices) == 0:
+			return err
+		case replay != nil && !replay.isComplete:
+			return replay.addChunk(ctx, chunk, isLast)
+		default:
+			gate.addChunk(chunk, isLast)
+			return nil
+		}
+	})
+}
