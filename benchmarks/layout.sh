@@ -144,7 +144,7 @@ start_members() {
 start_load() {
 	"$fleet" load --workload "$workload" --block-size "$block_size" --token-rate "$token_rate" $engine_flags \
 		--streams "$(divide_load "$streams_per_node")" --idle-sessions "$(divide_load "$idle_per_node")" \
-		--start-rate "$(awk "BEGIN { print $start_rate / $generator_count }")" $bench_flags ${FLEET_BENCH_FLAGS:-}
+		--max-pause 3s --start-rate "$(awk "BEGIN { print $start_rate / $generator_count }")" $bench_flags ${FLEET_BENCH_FLAGS:-}
 	"$fleet" wait-ramp
 	"$fleet" progress
 }

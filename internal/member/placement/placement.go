@@ -4,6 +4,7 @@ package placement
 
 import (
 	"cmp"
+	"math"
 	"slices"
 
 	"github.com/zeebo/xxh3"
@@ -19,6 +20,11 @@ const (
 	// prefers at least minPreferredCount nodes.
 	gatewaysPerNode   = 3
 	minPreferredCount = 16
+	// A large rack has minLargeRackShare of the nodes. If it gains or loses one, its others move past at
+	// most 1/minLargeRackShare nodes on the ring. Those of a smaller rack could get all new partners.
+	minLargeRackShare = 0.075
+	// In a cluster below minSpacedNodeCount, most nodes are partners wherever they are on the ring.
+	minSpacedNodeCount = 28
 )
 
 // PeerSet lists the nodes that one node may choose as followers.
@@ -42,8 +48,8 @@ type PeerSet struct {
 }
 
 // SelectPeerSet ranks the nodes compatible with self by their distance on a hash ring,
-// so a change of one member changes at most one partner. Partners of partners are near
-// on the ring too, which bounds the peers of a buddy that must reach a standby.
+// so a change of one member changes at most one partner, or a few if its rack is large. Partners of partners
+// are near on the ring too, which bounds the peers of a buddy that must reach a standby.
 func SelectPeerSet(self *wire.Member, members []*wire.Member, scatterWidth int) PeerSet {
 	var otherRack, sameRack, otherEngines []*wire.Member
 	rackSizes := map[string]int{self.Rack: 1}
@@ -71,7 +77,7 @@ func SelectPeerSet(self *wire.Member, members []*wire.Member, scatterWidth int) 
 	if len(otherRack) == 0 {
 		otherRack, sameRack, largestRackSize = sameRack, nil, 1
 	}
-	ranks := rankByDistance(self, slices.Concat(otherRack, sameRack, otherEngines))
+	ranks := rankByDistance(self, slices.Concat(otherRack, sameRack, otherEngines), spaceLargeRacks(compatible, rackSizes))
 	getDistance := func(member *wire.Member) int { return ranks[member.ID] }
 	sortByKey(otherRack, getDistance)
 	sortByKey(sameRack, getDistance)
@@ -95,11 +101,34 @@ func findContextLimit(nodes []*wire.Member) (limit int) {
 	return limit
 }
 
+// spaceLargeRacks returns evenly spaced ring positions for the nodes of each large rack, in the order of their
+// hashes. An owner spreads its sessions over racks, so a node without near neighbors of its rack would
+// otherwise follow up to three times its share. See journal/even-followers.md.
+func spaceLargeRacks(nodes []*wire.Member, rackSizes map[string]int) map[*wire.Member]uint64 {
+	largeRacks := map[string][]*wire.Member{}
+	for _, node := range nodes {
+		if len(nodes) >= minSpacedNodeCount && float64(rackSizes[node.Rack]) >= minLargeRackShare*float64(len(nodes)) {
+			largeRacks[node.Rack] = append(largeRacks[node.Rack], node)
+		}
+	}
+	positions := map[*wire.Member]uint64{}
+	for rack, members := range largeRacks {
+		spacing := math.MaxUint64 / uint64(len(members))
+		offset := xxh3.HashString(rack) / uint64(len(members))
+		for index, member := range sortByKey(members, func(member *wire.Member) uint64 { return xxh3.HashString(member.Name) }) {
+			positions[member] = uint64(index)*spacing + offset
+		}
+	}
+	return positions
+}
+
 // rankByDistance alternates between the successors and the predecessors of self on the ring. Distances
 // count nodes, because uneven gaps between hashes would give some nodes twice as many sources.
-func rankByDistance(self *wire.Member, others []*wire.Member) map[wire.MemberID]int {
-	selfHash := xxh3.HashString(self.Name)
-	sortByKey(others, func(member *wire.Member) uint64 { return xxh3.HashString(member.Name) - selfHash })
+// A node's position is the hash of its name, unless positions has one.
+func rankByDistance(self *wire.Member, others []*wire.Member, positions map[*wire.Member]uint64) map[wire.MemberID]int {
+	getPosition := func(member *wire.Member) uint64 { return cmp.Or(positions[member], xxh3.HashString(member.Name)) }
+	selfPosition := getPosition(self)
+	sortByKey(others, func(member *wire.Member) uint64 { return getPosition(member) - selfPosition })
 	ranks := make(map[wire.MemberID]int, len(others))
 	for index, member := range others {
 		ranks[member.ID] = min(2*index, 2*(len(others)-index)-1)

@@ -37,18 +37,36 @@ func TestPartnersAreBoundedAndOnOtherRacks(t *testing.T) {
 	}
 }
 
-func TestLossOfOneNodeChangesOnePartner(t *testing.T) {
-	nodes := generateNodes(100, 10)
-	before := SelectPeerSet(nodes[0], nodes, 16).Partners
-	for index := 1; index < len(nodes); index++ {
-		after := SelectPeerSet(nodes[0], slices.Delete(slices.Clone(nodes), index, index+1), 16).Partners
-		if added := slices.DeleteFunc(after, func(node *wire.Member) bool { return slices.Contains(before, node) }); len(added) > 1 {
-			t.Fatalf("the loss of %s added %d partners", nodes[index].Name, len(added))
+func TestLossOfOneNodeChangesFewPartners(t *testing.T) {
+	for rackCount, maxAddedCount := range map[int]int{20: 1, 10: 9, 6: 5, 3: 2} {
+		nodes := generateNodes(120, rackCount)
+		before := SelectPeerSet(nodes[0], nodes, 16).Partners
+		for index := 1; index < len(nodes); index++ {
+			after := SelectPeerSet(nodes[0], slices.Delete(slices.Clone(nodes), index, index+1), 16).Partners
+			if added := slices.DeleteFunc(after, func(node *wire.Member) bool { return slices.Contains(before, node) }); len(added) > maxAddedCount {
+				t.Fatalf("on %d racks, the loss of %s added %d partners, expected at most %d", rackCount, nodes[index].Name, len(added), maxAddedCount)
+			}
 		}
 	}
 }
 
-// The ring selects the partners regardless of their racks, so only their order is balanced.
+// An owner with small sessions uses only its first eight partners.
+func TestLeadingPartnersAreEvenOnLargeRacks(t *testing.T) {
+	const activeWidth = 8
+	for _, size := range []struct{ nodeCount, rackCount int }{{120, 2}, {240, 3}, {48, 6}, {240, 6}, {241, 6}, {240, 12}} {
+		nodes, choiceCounts := generateNodes(size.nodeCount, size.rackCount), map[wire.MemberID]int{}
+		for _, node := range nodes {
+			for _, partner := range SelectPeerSet(node, nodes, 16).Partners[:activeWidth] {
+				choiceCounts[partner.ID]++
+			}
+		}
+		counts := slices.Sorted(maps.Values(choiceCounts))
+		if len(counts) != len(nodes) || counts[0] < activeWidth*3/4 || counts[len(counts)-1] > activeWidth*5/4 {
+			t.Errorf("%+v: %d nodes are chosen %d to %d times, expected about %d", size, len(counts), counts[0], counts[len(counts)-1], activeWidth)
+		}
+	}
+}
+
 func TestLeadingPartnersAreSpreadOverRacks(t *testing.T) {
 	nodes := generateNodes(400, 10)
 	for _, node := range nodes {
