@@ -23,6 +23,34 @@ type descriptorReader struct {
 	minSize         int
 	hasLowWaterMark bool
 	err             error
+	// isDraining makes a read fail with EAGAIN instead of waiting. mayHaveMore is set if the last one filled its buffer.
+	isDraining, mayHaveMore bool
+}
+
+// drainingReader is the result of DrainThrough.
+type drainingReader struct {
+	layer  io.Reader
+	source *descriptorReader
+}
+
+// DrainThrough returns a reader of layer, such as a tls.Conn, which must be the only reader of c. Its Read returns
+// all input that has arrived and fits, whereas that of a tls.Conn returns one record. layer must be able to continue
+// after a temporary error.
+func (c *BufferedConn) DrainThrough(layer io.Reader) io.Reader {
+	return &drainingReader{layer, &c.reader}
+}
+
+func (r *drainingReader) Read(buffer []byte) (int, error) {
+	totalSize, err := r.layer.Read(buffer)
+	r.source.isDraining = true
+	for size := totalSize; err == nil && size > 0 && totalSize < len(buffer); totalSize += size {
+		size, err = r.layer.Read(buffer[totalSize:])
+	}
+	r.source.isDraining = false
+	if errors.Is(err, syscall.EAGAIN) {
+		err = nil
+	}
+	return totalSize, err
 }
 
 // Read implements net.Conn.
@@ -41,23 +69,28 @@ func (c *BufferedConn) ReadFull(buffer []byte) error {
 }
 
 func (c *BufferedConn) read(buffer []byte, minSize int) (int, error) {
+	r := &c.reader
+	if r.isDraining && !r.mayHaveMore {
+		return 0, syscall.EAGAIN
+	}
 	if c.raw == nil || len(buffer) == 0 {
 		return c.Conn.Read(buffer)
 	}
-	r := &c.reader
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	r.buffer, r.minSize, r.size, r.err = buffer, minSize, 0, nil
 	if err := c.raw.Read(r.callback); err != nil {
 		r.err = err
 	}
-	r.buffer = nil
+	r.buffer, r.mayHaveMore = nil, r.size == len(buffer)
 	return r.size, r.err
 }
 
 // readDescriptor returns false to wait until the descriptor is readable.
 func (r *descriptorReader) readDescriptor(descriptor uintptr) bool {
 	switch size, err := ReadNonblocking(descriptor, r.buffer); {
+	case errors.Is(err, syscall.EAGAIN) && r.isDraining:
+		r.err = err
 	case errors.Is(err, syscall.EAGAIN):
 		if r.minSize > 0 || r.hasLowWaterMark {
 			r.hasLowWaterMark = r.minSize > 0

@@ -100,7 +100,8 @@ func (t *Transport) registerConnection(p *peer, c *connection) {
 func (t *Transport) serveConnection(p *peer, c *connection) {
 	var err error
 	if c.kind == controlChannel {
-		err = readFrames(c.stream, func(frames [][]byte) { t.config.Handler.HandleFrames(p.id, frames) })
+		// A backlog must take one turn at the state machine, or it grows once a turn takes longer than the frames' interval.
+		err = readFrames(c.frames.socket.DrainThrough(c.stream), func(frames [][]byte) { t.config.Handler.HandleFrames(p.id, frames) })
 	} else {
 		err = readBlocks(c.stream, c.inputSeals, t.config.Store, func(blocks []ReceivedBlock) { t.config.HandleBlocks(p.id, blocks) })
 	}

@@ -10,7 +10,10 @@ import (
 	"math/rand/v2"
 	"net"
 	"net/http/httptest"
+	"slices"
 	"strings"
+	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -37,9 +40,15 @@ type testMember struct {
 	blocks   chan ReceivedBlock
 	refusals chan wire.MemberID
 	logLines chan string
+	// batchCount counts the calls of HandleFrames, which wait for inputMutex.
+	batchCount atomic.Int32
+	inputMutex sync.Mutex
 }
 
 func (m *testMember) HandleFrames(_ wire.MemberID, frames [][]byte) {
+	m.inputMutex.Lock()
+	defer m.inputMutex.Unlock()
+	m.batchCount.Add(1)
 	for _, frame := range frames {
 		m.frames <- bytes.Clone(frame)
 	}
@@ -222,6 +231,30 @@ func TestBothSidesSendInOrderOnTwoConnections(t *testing.T) {
 			}
 		}
 		waitForConnections(t, 2, a, b)
+	})
+}
+
+func TestBusyReceiverTakesItsBacklogAtOnce(t *testing.T) {
+	runWithAndWithoutTLS(t, func(t *testing.T, tlsConfig *tls.Config) {
+		const frameCount, frameSize = 200, 300
+		receiver := startMember(t, 2, tlsConfig)
+		sender := startMember(t, 1, tlsConfig, receiver.member)
+		sender.SendFrame(2, []byte("connect"))
+		receiveValue(t, receiver.frames)
+		data := generateBytes(frameCount * frameSize)
+		receiver.inputMutex.Lock()
+		for frame := range slices.Chunk(data, frameSize) {
+			sender.SendFrame(2, frame)
+		}
+		receiver.inputMutex.Unlock()
+		for expected := range slices.Chunk(data, frameSize) {
+			if !bytes.Equal(receiveValue(t, receiver.frames), expected) {
+				t.Fatal("a frame differs from the one that was sent")
+			}
+		}
+		if count := receiver.batchCount.Load(); count > frameCount/2 {
+			t.Errorf("a backlog of %d frames took %d calls, expected a few", frameCount, count)
+		}
 	})
 }
 
