@@ -13,3 +13,5 @@ one clock. These questions need more:
 4. **Fleet** (2,000 nodes, 2,048 cores). Does anything grow with 16 cells and 96 gateways that three cells did not show?
 
 Each runs only when the one before has passed.
+
+5. **Zone again.** Its first run failed. Do even followers and batched TLS input end the suspicions after 600 ms, and the pauses over 3 s?
