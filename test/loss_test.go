@@ -33,7 +33,9 @@ func expectFailed(s *harness.Scenario, session *harness.Session, code string) {
 	if status := session.GetStatus(); status.State != client.StateFailed {
 		s.T.Errorf("status %+v, expected the state failed", status)
 	}
-	session.StartReader(getOtherGateway(s, session), 0).ExpectOutcome(code)
+	if !s.Config.HasStore { // A store keeps the earlier turns readable.
+		session.StartReader(getOtherGateway(s, session), 0).ExpectOutcome(code)
+	}
 }
 
 // startStreamOnThreeNodes is startStream, and also returns the standby.
@@ -159,6 +161,7 @@ func TestProtectionLost(t *testing.T) {
 // TestEndedSessionsStayEnded makes all three holders of idle sessions look crashed. One gateway reports
 // them lost and deletes some. The other, which had served them, is asked once the nodes are back.
 func TestEndedSessionsStayEnded(t *testing.T) {
+	skipWithStore(t, "the loss of idle sessions")
 	runForBuddyCounts(t, []int{1}, harness.Config{WorkerCount: -1}, func(suite *harness.Suite) {
 		suite.Run("all_holders_refuse_connections", func(s *harness.Scenario) {
 			allowSessionLoss(s, wire.CodeSessionLost, wire.CodeSessionUnavailable)

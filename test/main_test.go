@@ -12,7 +12,7 @@
 //	-exhaustive    every combination of faults, and full sizes; needs 8 idle cores and 30 GiB
 //	-namespaces    packet loss and slow links; needs Linux, root, ip, tc, nft and unshare
 //	-race-members  members with the race detector; needs 8 idle cores
-//	-store         every scenario with a directory as its store
+//	-store         every scenario of runSuites with a directory as its store
 //	-layout hybrid every scenario with a window and recurrent state, instead of those of TestHybrid
 //
 // "-run RandomFaults -seed 7" selects another sequence of random faults.
@@ -68,6 +68,13 @@ func TestMain(m *testing.M) {
 	}
 	defer os.RemoveAll(binaryDirectory)
 	m.Run()
+}
+
+// skipWithStore skips a scenario that expects what a store prevents.
+func skipWithStore(t *testing.T, expectation string) {
+	if *hasStore {
+		t.Skip("expects ", expectation)
+	}
 }
 
 // selectByMode returns exhaustive with the flag -exhaustive, and otherwise sampled.

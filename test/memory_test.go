@@ -97,6 +97,7 @@ func TestLogMemory(t *testing.T) {
 		})
 
 		suite.Run("different_tools", func(s *harness.Scenario) {
+			skipWithStore(s.T, "idle logs to fill the memory")
 			const residentMetric = "process_resident_memory_bytes"
 			s.Limits.RefusalCodes = []wire.Code{wire.CodeNoCapacity}
 			stream, _ := startStream(s, shortPrompt)

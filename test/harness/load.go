@@ -164,7 +164,9 @@ func (s *Scenario) EndSessions() {
 		if session.Turn.eventCount.Load() == 0 {
 			s.WaitForEvents(1, session.Turn)
 		}
-		status := session.WaitForStatus(func(status client.Status) bool { return status.State == client.StateFailed || s.isProtected(status) })
+		status := session.WaitForStatus(func(status client.Status) bool {
+			return status.State == client.StateFailed || status.Protection == client.ProtectionStored || s.isProtected(status)
+		})
 		if status.State == client.StateGenerating {
 			group.Go(session.Cancel)
 		}

@@ -17,7 +17,7 @@ const renewalDivisor = 1000
 // answerFromLog answers a read, status, cancel or erase of a session that has no running turn. reply is the cell's.
 func (p *procedure) answerFromLog(ctx context.Context, reply *wire.Reply, session *sessionstore.Session) Result {
 	request, log := &p.request, &session.Log
-	if last := log.GetLastTurn(); session.Head.IsLost && request.Operation != wire.OperationErase {
+	if last := log.GetLastTurn(); hasFailed(session) && request.Operation != wire.OperationErase {
 		namesLastTurn := request.After >= last.After || !request.HasAfter && request.Operation != wire.OperationRead
 		if namesLastTurn && (!last.IsErased || !request.HasAfter) {
 			return describeLoss(reply, session)
@@ -105,7 +105,12 @@ func describeTurn(request *wire.Request, session *sessionstore.Session, turn *se
 	return Result{&reply, session}
 }
 
-// describeLoss returns the failure of a session whose last turn will never end. reply is the cell's.
+// hasFailed reports whether the last turn of session, which must have its log, will never have a done event for a client.
+func hasFailed(session *sessionstore.Session) bool {
+	return session.Head.IsLost || session.Exists() && session.Log.HasUnrecoverableTurn()
+}
+
+// describeLoss returns the failure of a session for which hasFailed holds. reply is the cell's.
 func describeLoss(reply *wire.Reply, session *sessionstore.Session) Result {
 	lastDoneID := session.Log.GetLastTurn().After
 	loss := &wire.Reply{
@@ -116,6 +121,9 @@ func describeLoss(reply *wire.Reply, session *sessionstore.Session) Result {
 		loss.Record, loss.Cell, loss.IsFromStore = reply.Record, reply.Cell, false
 	}
 	loss.Code = cmp.Or(loss.Record.Failure, wire.CodeSessionLost)
+	if !session.Head.IsLost {
+		loss.Code = wire.CodeRestoreFailed
+	}
 	if lastDoneID > 0 && loss.Code == wire.CodeSessionLost {
 		loss.Message = fmt.Sprintf("the turn after event %d was lost with its nodes; the earlier turns can be read, and continued in a new session", lastDoneID)
 	}

@@ -205,6 +205,9 @@ func (p *procedure) prepareTurn(ctx context.Context, reply *wire.Reply, session 
 		Operation: wire.OperationCreate, IsRestore: true, Key: p.request.Key, Model: session.Head.Model, QuotaBytes: p.request.QuotaBytes,
 		Tier: p.request.Tier, CanWait: p.request.CanWait, Offerer: p.request.Offerer,
 	})
+	if restored.Code == wire.CodeNameStored { // The node has read the log, which may show a failure.
+		return p.refuseLostSession(ctx, restored)
+	}
 	if restored.Code == wire.CodeNoEvents || isNotResident(restored) {
 		return newRetry()
 	}
@@ -217,7 +220,7 @@ func (p *procedure) refuseLostSession(ctx context.Context, reply *wire.Reply) Re
 	switch {
 	case err != nil:
 		return DescribeStoreError(err)
-	case !session.Head.IsLost:
+	case !hasFailed(session):
 		return newRetry()
 	case p.request.GetKeyedNonce() != 0 && session.Log.CountTurns() > 1:
 		// The failure would make the retry replace the session, whose earlier turns are confirmed.

@@ -54,12 +54,6 @@ func (o *owner) cancelForClient(request *wire.Request) {
 	}
 }
 
-// hasUnrecoverableTurn reports whether no engine could continue the last turn, and nothing can outlast it.
-func (s *Session) hasUnrecoverableTurn() bool {
-	turn := s.log.GetLastTurn()
-	return !turn.IsErased && s.log.ReadDone(turn).Abandonment == wire.AbandonmentRestoreFailed && !s.log.HasIndependentTurns()
-}
-
 // findEndCause returns the code with which the state of the session ends it, or "".
 func (o *owner) findEndCause() wire.Code {
 	switch s := o.session; {
@@ -67,7 +61,7 @@ func (o *owner) findEndCause() wire.Code {
 		return wire.CodeSessionLost
 	case o.writer.HasConflict() || s.log.IsClosed():
 		return wire.CodeSessionDeleted
-	case s.hasUnrecoverableTurn():
+	case s.log.HasUnrecoverableTurn():
 		return wire.CodeRestoreFailed
 	}
 	return ""

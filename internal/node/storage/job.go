@@ -73,7 +73,7 @@ func (c *Client) TakeRestoredLog(job *Job) (sessionlog.Log, *wire.StoreEntry, wi
 		refusal = wire.Reply{Code: wire.CodeStoreCorrupt, Message: job.Err.Error()}
 	case job.Err != nil:
 		refusal = c.NewUnavailableReply(wire.Record{})
-	case !job.stored.Exists() || head.IsLost || head.IsRunning || head.Model != job.Restore.Request.Model:
+	case !job.stored.Exists() || head.IsLost || head.IsRunning || head.Model != job.Restore.Request.Model || job.log.HasUnrecoverableTurn():
 		refusal = wire.Reply{Code: wire.CodeNameStored}
 	case head.Vocabulary != open.Vocabulary:
 		refusal = wire.Reply{Code: wire.CodeNoCapacity, IsPermanent: true, Message: fmt.Sprintf("model %q now has another vocabulary than the stored session", head.Model)}

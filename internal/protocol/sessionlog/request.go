@@ -27,6 +27,13 @@ func (l *Log) FindRequestedTurn(request *wire.Request) (*Turn, wire.Reply) {
 	return nil, wire.Reply{Code: wire.CodeInvalidRequest, Message: fmt.Sprintf("operation %d is unknown", operation)}
 }
 
+// HasUnrecoverableTurn reports whether no engine could continue the last turn, and nothing can outlast it. The session
+// has then failed with wire.CodeRestoreFailed.
+func (l *Log) HasUnrecoverableTurn() bool {
+	turn := l.GetLastTurn()
+	return !turn.IsErased && l.ReadDone(turn).Abandonment == wire.AbandonmentRestoreFailed && !l.HasIndependentTurns()
+}
+
 // DescribeTurn returns the fields of a successful reply to request that depend only on the log.
 func (l *Log) DescribeTurn(request *wire.Request, turn *Turn) wire.Reply {
 	saved := l.ReadRequest(turn)

@@ -148,6 +148,9 @@ func (s *sessionModel) checkEvent(c *storeCall, id uint64, entry *wire.Entry) {
 	if entry.Done.Abandonment == wire.AbandonmentUnclaimed {
 		return // Its owner erases it.
 	}
+	if entry.Done.Abandonment == wire.AbandonmentRestoreFailed && !isResponseKey(s.key) {
+		return // Its client gets an error, and the session fails.
+	}
 	turn.doneID, turn.isBilled = id, entry.Done.IsBilled()
 	w.counts["confirmed turns"]++
 	stored := w.loadStoredSession(s.key)

@@ -322,3 +322,20 @@ func TestIdleSessionsLeaveBeforeLogsFillTheMemory(t *testing.T) {
 		w.checkContinuation(storedKey)
 	})
 }
+
+func TestSessionThatFailedInTheEnginesStaysFailedInTheStore(t *testing.T) {
+	runStoreScript(t, func(w *world) { w.poisonCrashesEngine = false }, func(w *world) {
+		w.faults.count++
+		request := newStoredCreate(storedKey, 10)
+		request.Seed = poisonSeed
+		w.startStoreCall(w.gateways[0], request, nil)
+		w.runFor(30 * time.Second)
+		doneID := w.loadStoredSession(storedKey).Log.CountEvents()
+		for range 2 { // The first turn frees the failed record.
+			w.requestOutcome(wire.Request{Operation: wire.OperationStatus, Key: storedKey}, wire.CodeRestoreFailed, 0)
+			w.requestOutcome(wire.Request{Operation: wire.OperationTurn, Key: storedKey, After: doneID, MaxTokens: 1}, wire.CodeRestoreFailed, 0)
+		}
+		w.requestOutcome(wire.Request{Operation: wire.OperationDelete, Key: storedKey}, wire.CodeOK, 0)
+		w.requestOutcome(newStoredCreate(storedKey, 1), wire.CodeOK, 2)
+	})
+}
