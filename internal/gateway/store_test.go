@@ -499,7 +499,9 @@ func TestStreamTellsDeletionFromEviction(t *testing.T) {
 			c, store := startStoredCluster(t, bucket, 2, 100), sessionstore.Store{Bucket: bucket}
 			c.createSession("a", 3).readBody() // The erasure of a session's only turn deletes the session.
 			running := c.startTurn("a", 4, 100_000)
-			running.readEvent()
+			for range 3 { // The store has none of these.
+				running.readEvent()
+			}
 			session, err := store.Load(t.Context(), key)
 			if err = errors.Join(err, change(store, t.Context(), session, time.Now()), c.deleteRecord(key)); err != nil {
 				t.Fatal(err)

@@ -165,7 +165,7 @@ func (c *Call) finishFromStore(cursor uint64, code wire.Code, message string) {
 			result, _ = storerouter.ReadFinishedTurn(request, session)
 		}
 		// The cell cannot tell a deletion from an eviction.
-		if err == nil && code == wire.CodeSessionUnavailable && storerouter.IsTurnDeleted(request, session) {
+		if err == nil && code == wire.CodeSessionUnavailable && storerouter.IsTurnDeleted(c.Reply, session) {
 			code, message = wire.CodeSessionDeleted, "the session was deleted"
 		}
 		return err // The client gets the cell's error then.

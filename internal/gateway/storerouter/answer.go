@@ -81,14 +81,14 @@ func ReadFinishedTurn(request *wire.Request, session *sessionstore.Session) (res
 	return describeTurn(request, session, turn), true
 }
 
-// IsTurnDeleted reports whether session, the chain of the key of request, proves that the turn which request reads was
-// deleted, alone or with its session. The store must have had that turn's start before it was loaded.
-func IsTurnDeleted(request *wire.Request, session *sessionstore.Session) bool {
+// IsTurnDeleted reports whether session, the chain of the key of stream, proves that the turn of that accepted call was
+// deleted, alone or with its session. It must have been loaded after the reply.
+func IsTurnDeleted(stream *wire.Reply, session *sessionstore.Session) bool {
 	if !session.Exists() {
 		return session.Head.IsDeleted
 	}
-	_, refusal := session.Log.FindRequestedTurn(request)
-	return !acceptsSession(request, session) || refusal.Code == wire.CodeNotFound
+	turn := session.Log.FindTurn(stream.Turn.After)
+	return !stream.StoredUID.IsSameSession(session.Head.UID) || turn.After == stream.Turn.After && turn.IsErased
 }
 
 // describeTurn returns a reply with the turn's whole source, so that its parts need no further loads.
