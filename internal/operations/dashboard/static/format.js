@@ -46,7 +46,7 @@ export function formatHeadroom({ headroom, headroom_resource }) {
   return formatCount(headroom) + (headroom_resource ? `, limited by ${formatIdentifier(headroom_resource)}` : "");
 }
 
-/** @param {Load["queue"]} queue */
-export function formatQueueWait(queue) {
-  return queue ? `oldest ${formatDuration(queue.longest_seconds)}, for ${formatIdentifier(queue.resource ?? "capacity")}` : "none waits";
+/** @param {NonNullable<Load["queue"]>} queue */
+export function formatQueueWait({ longest_seconds, resource }) {
+  return `oldest ${formatDuration(longest_seconds)}, for ${formatIdentifier(resource ?? "capacity")}`;
 }

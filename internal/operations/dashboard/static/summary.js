@@ -70,7 +70,7 @@ export function renderSummary(snapshot) {
     createFigure(`Streams${scope}`, formatCount(total.streams), `headroom ${formatHeadroom(total)}`),
     createFigure(`Sessions${scope}`, formatCount(total.owned), `${formatPercent(total.reserved_bytes, total.memory_bytes)} of ${formatBytes(total.memory_bytes)} reserved`),
     createProtectionFigure(snapshot),
-    createFigure("Queued requests", formatCount(total.queue?.count ?? 0), formatQueueWait(total.queue), total.queue ? "degraded" : ""),
+    ...(total.queue ? [createFigure("Queued requests", formatCount(total.queue.count), formatQueueWait(total.queue), "degraded")] : []),
     createFigure("Refused requests", formatCount(refusal.count + throttle.count), `in 10 minutes, ${formatCount(throttle.count)} with 429`, refusalClass),
     createPauseFigure(snapshot.event_totals),
     ...(snapshot.store ? [createStoreFigure(snapshot.store)] : []),
