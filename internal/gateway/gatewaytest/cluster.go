@@ -84,6 +84,7 @@ func (c *Cluster) StartNode(index int, tokenRate float64, options ...func(*nodec
 	config := nodeconfig.NewDefaultConfig()
 	config.Self = wire.Member{Name: fmt.Sprint("node-", index), Rack: fmt.Sprint("rack-", index), Address: listener.Addr().String(), Store: c.storeName}
 	config.MemoryBytes, config.TokenRate = 64<<20, tokenRate
+	config.SuspectTimeout = time.Second // A stall of the host should cause no failover that a test has not asked for.
 	for _, configure := range options {
 		configure(&config)
 	}
