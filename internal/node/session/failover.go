@@ -17,6 +17,8 @@ import (
 const (
 	// incompleteTakeoverDelay holds back a follower that would have to rebuild, or that knows of the other's proposal.
 	incompleteTakeoverDelay = restorelimit.RebuildDelay
+	// maxRebuildDelay leaves a failover time before the gateway ends the stream.
+	maxRebuildDelay = 4 * time.Second
 	// secondTakeoverDelay lets the better of two followers take over uncontested.
 	secondTakeoverDelay = 100 * time.Millisecond
 	// takeoverDuration is the time that a buddy gets to take over from an owner with a bad network.
@@ -120,7 +122,7 @@ func (s *Session) getTakeoverDelay(owner *peers.Peer) (delay time.Duration) {
 	// An idle session's standby would rebuild in the next turn, which the buddy may not have to.
 	mayYield := s.role < wire.RoleBuddy && other != 0 && !s.node.Peers.IsSuspected(other)
 	if (s.needsRebuild() || (mayYield && s.blocks.NeedsRebuild())) && !owner.IsRefused() {
-		delay = incompleteTakeoverDelay
+		delay = s.getRebuildDelay(owner)
 	}
 	isSecond, isOthers := other == s.record.Buddies[0], func(proposal *reconfig.Proposal) bool { return proposal.Next.Proposer == other }
 	switch {
@@ -132,6 +134,17 @@ func (s *Session) getTakeoverDelay(owner *peers.Peer) (delay time.Duration) {
 		return delay + incompleteTakeoverDelay
 	}
 	return delay + time.Duration(2*countIf(s.blocks.NeedsRebuild())+countIf(isSecond))*secondTakeoverDelay
+}
+
+// getRebuildDelay returns for how long a follower that lacks blocks waits for the suspected owner. One that still sends
+// is probably only late. A rebuild that would exceed the pause limit anyway waits longer for it.
+func (s *Session) getRebuildDelay(owner *peers.Peer) time.Duration {
+	tokenCount := len(s.log.GetTokens())
+	duration := s.node.Scheduler.GetRates(tokenCount).GetPrefillDuration(tokenCount - s.node.Settings.CountTokens(s.blocks.CountHeld()))
+	if duration > wire.MaxPause && owner.IsSending(incompleteTakeoverDelay) {
+		return min(duration, maxRebuildDelay)
+	}
+	return incompleteTakeoverDelay
 }
 
 // getTakeoverAge returns the time for which a better successor could have replaced failed. For

@@ -6,8 +6,13 @@ import "time"
 // connection for 200 ms. A second observer has another connection. If it gets no answer
 // either, the peer itself is silent, and a shorter timeout suffices.
 
-// probeExpiry is the gap between probes after which an observer starts anew.
-const probeExpiry = 3 * TickInterval
+const (
+	// probeExpiry is the gap between probes after which an observer starts anew.
+	probeExpiry = 3 * TickInterval
+	// retransmissionDelay exceeds the time in which Linux repairs one lost packet. A peer that answers the
+	// second observer gets that long.
+	retransmissionDelay = 250 * time.Millisecond
+)
 
 func (p *Policy) getConfirmedTimeout() time.Duration { return p.Timeout * 3 / 5 }
 
@@ -55,7 +60,7 @@ func (p *Peer) RecordProbe() (unanswered time.Duration, needsPing bool) {
 // RecordObservation takes a second observer's result of RecordProbe for the current
 // silence.
 func (p *Peer) RecordObservation(unanswered time.Duration) {
-	p.isConfirmed = unanswered >= p.policy.getObserverTimeout()
+	p.isConfirmed, p.isContradicted = unanswered >= p.policy.getObserverTimeout(), unanswered == 0
 }
 
 // IsConfirmed reports whether a second observer has had no answer in the current silence either.

@@ -51,8 +51,10 @@ type Peer struct {
 	firstPingAt, lastPingAt clock.Running
 	// isConfirmed reports that a second observer has had no answer since firstPingAt either.
 	isConfirmed bool
-	delays      delayHistory
-	cpuState    wire.CPUState
+	// isContradicted reports that the peer does answer that observer.
+	isContradicted bool
+	delays         delayHistory
+	cpuState       wire.CPUState
 
 	suspectedAt, recoveredAt, previousRecoveryAt clock.Running
 	isRefused                                    bool
@@ -91,6 +93,9 @@ func (p *Peer) HasJustRecovered() bool {
 func (p *Peer) IsFlapping() bool {
 	return p.previousRecoveryAt != 0 && p.detector.getAge(p.previousRecoveryAt) < historyDuration
 }
+
+// IsSending reports whether bytes of the peer have reached this machine within period.
+func (p *Peer) IsSending(period time.Duration) bool { return p.isSending(period) }
 
 // GetSilence returns the time since the peer's last progress.
 func (p *Peer) GetSilence() time.Duration { return p.detector.getAge(p.progressAt) }
@@ -169,7 +174,7 @@ func (p *Peer) Tick(policy Policy) Actions {
 	}
 	if p.firstPingAt == 0 {
 		p.firstPingAt = now
-		p.isConfirmed = false
+		p.isConfirmed, p.isContradicted = false, false
 	}
 	if !p.IsSuspected() && p.hasTimedOut() {
 		actions.Suspect = p.startSuspicion()
@@ -183,6 +188,9 @@ func (p *Peer) hasTimedOut() bool {
 	timeout := p.policy.Timeout
 	// The second condition gives a peer time to answer after the policy became stricter.
 	if p.GetSilence() < timeout || p.getPingAge() < max(timeout*3/5, p.GetAdaptiveTimeout()) {
+		return false
+	}
+	if p.isContradicted && p.getPingAge() < retransmissionDelay {
 		return false
 	}
 	return p.GetSilence() >= timeout+maxRoundTrip || !p.isSending(timeout)

@@ -140,8 +140,8 @@ func TestLossyRackKeepsPauses(t *testing.T) {
 	checkKnownSeeds(t, map[uint64]knownSeed{
 		20352: {},
 		20367: {},
-		20024: {},
-		20418: {toleratedPause: 6100 * time.Millisecond, violation: "^lossy owner "},
+		20418: {},
+		20024: {toleratedPause: 6100 * time.Millisecond, violation: "^lossy owner "},
 	}, func(seed uint64, toleratedPause time.Duration) Result {
 		w := newLossyRackWorld(seed, 2)
 		w.toleratedPause = toleratedPause

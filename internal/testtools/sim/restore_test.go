@@ -135,3 +135,25 @@ func TestLogProtectionCopiesNoBlocks(t *testing.T) {
 		}
 	})
 }
+
+// TestLateOwnerLosesNoTurnToALongRebuild holds an owner's input back, while its output flows. One that stays late is replaced.
+func TestLateOwnerLosesNoTurnToALongRebuild(t *testing.T) {
+	t.Parallel()
+	for duration, expectsTakeover := range map[time.Duration]bool{2500 * time.Millisecond: false, time.Minute: true} {
+		w := newRestoreWorld(1000)
+		w.logOnlyTenantCount = maxTenantCount
+		requireNoViolation(t, w, func() {
+			w.startCluster()
+			call := w.startPrompt(100_000)
+			w.waitForTokens(call)
+			owner := w.findOwner(call)
+			w.faults.count++
+			isInput := func(_, to *wire.Member, _ channel) bool { return to.ID == owner.member.ID }
+			w.network.faults = append(w.network.faults, networkFault{matches: isInput, end: w.now + duration, isStalled: true})
+			w.runFor(500 * time.Millisecond)
+			if pause := w.waitForTokens(call); call.hasEnded || (w.findOwner(call) != owner) != expectsTakeover {
+				t.Errorf("after a delay of %v, the pause is %v, the owner %s and hasEnded %t", duration, pause, w.findOwner(call).member.Name, call.hasEnded)
+			}
+		})
+	}
+}
