@@ -1,9 +1,6 @@
 package hoststall
 
 import (
-	"fmt"
-	"os"
-	"os/exec"
 	"testing"
 	"time"
 )
@@ -22,10 +19,13 @@ func TestOverlappingStallsCountOnce(t *testing.T) {
 func TestStopwatchOmitsStall(t *testing.T) {
 	const stallDuration = time.Second
 	start, stopwatch := time.Now(), Start()
-	script := fmt.Sprintf("kill -STOP %d; sleep %v; kill -CONT %[1]d", os.Getpid(), stallDuration.Seconds())
-	if err := exec.Command("sh", "-c", script).Run(); err != nil {
-		t.Fatal(err)
+	m := getMonitor()
+	for m.mutex.Lock(); len(m.dueTimes) == 0; m.mutex.Lock() { // The probes are still starting.
+		m.mutex.Unlock()
+		time.Sleep(probeInterval)
 	}
+	time.Sleep(stallDuration) // No probe runs meanwhile.
+	m.mutex.Unlock()
 	if elapsed, wallTime := stopwatch.Elapsed(), time.Since(start); elapsed < 0 || elapsed > wallTime/2 {
 		t.Errorf("Elapsed is %v after a stall of %v, expected at most half of it", elapsed, wallTime)
 	}
