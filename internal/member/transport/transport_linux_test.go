@@ -40,6 +40,12 @@ func TestUnreadBytesShowThatPeerIsSending(t *testing.T) {
 	})
 }
 
+func (m *testMember) listConnections() []*connection {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	return slices.Collect(maps.Keys(m.connections))
+}
+
 // After small segments, Linux offers less than half of the receive buffer as the
 // window. With the initial 128 KiB that is less than one loopback segment, and a
 // burst of logs then waits 200 ms for the sender's probe timer.
@@ -49,10 +55,7 @@ func TestEveryConnectionHasLargeReceiveBuffer(t *testing.T) {
 	sender.SendFrame(receiver.member.ID, []byte("frame"))
 	waitForConnections(t, int(channelCount), sender, receiver)
 	for _, member := range []*testMember{sender, receiver} {
-		member.mutex.Lock()
-		connections := slices.Collect(maps.Keys(member.connections))
-		member.mutex.Unlock()
-		for _, c := range connections {
+		for _, c := range member.listConnections() {
 			raw, err := c.tcp.(*net.TCPConn).SyscallConn()
 			requireNoError(t, err)
 			var size int
@@ -95,6 +98,10 @@ func TestSampleShowsLastingBacklog(t *testing.T) {
 	sender, receiver := connectMembers(t, nil)
 	if sample := sender.SamplePath(2); sample.SentPackets == 0 || sample.Delay > time.Second {
 		t.Fatalf("sample of an idle path is %+v", sample)
+	}
+	// Linux reopens a window by a sixteenth of the buffer, which it may have grown to eight times the sender's.
+	for _, c := range receiver.listConnections() {
+		requireNoError(t, c.tcp.(*net.TCPConn).SetReadBuffer(1<<20))
 	}
 	for range cap(receiver.frames) {
 		receiver.frames <- nil
