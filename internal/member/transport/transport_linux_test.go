@@ -101,7 +101,7 @@ func TestSampleShowsLastingBacklog(t *testing.T) {
 	}
 	// Linux reopens a window by a sixteenth of the buffer, which it may have grown to eight times the sender's.
 	for _, c := range receiver.listConnections() {
-		requireNoError(t, c.tcp.(*net.TCPConn).SetReadBuffer(1<<20))
+		requireNoError(t, c.tcp.(*net.TCPConn).SetReadBuffer(256<<10))
 	}
 	for range cap(receiver.frames) {
 		receiver.frames <- nil
