@@ -5,6 +5,7 @@ package main
 import (
 	"context"
 	"encoding/json"
+	"errors"
 	"flag"
 	"fmt"
 	"io"
@@ -193,12 +194,17 @@ func measureDirectory(ctx context.Context, address string) (recordCount, usedByt
 
 // measureMemory returns the member's sizes after a garbage collection.
 func measureMemory(member *cluster.Member) (heapBytes, residentBytes float64, err error) {
-	profile, err := httpClient.Get(member.AdminURL + "/debug/pprof/heap?gc=1")
+	profile, err := httpClient.Get(member.AdminURL + "/debug/pprof/heap?gc=1&debug=1")
 	if err != nil {
 		return 0, 0, err
 	}
-	_, _ = io.Copy(io.Discard, profile.Body)
+	content, err := io.ReadAll(profile.Body)
 	profile.Body.Close()
+	// A later reading would include the garbage of a running sweep.
+	_, statistics, _ := strings.Cut(string(content), "# HeapAlloc = ")
+	if _, scanError := fmt.Sscan(statistics, &heapBytes); err != nil || scanError != nil {
+		return 0, 0, errors.Join(err, scanError)
+	}
 	response, err := httpClient.Get(member.AdminURL + "/metrics")
 	if err != nil {
 		return 0, 0, err
@@ -209,6 +215,5 @@ func measureMemory(member *cluster.Member) (heapBytes, residentBytes float64, er
 	if err != nil {
 		return 0, 0, err
 	}
-	getValue := func(name string) float64 { return families[name].GetMetric()[0].GetGauge().GetValue() }
-	return getValue("go_memstats_heap_alloc_bytes"), getValue("process_resident_memory_bytes"), nil
+	return heapBytes, families["process_resident_memory_bytes"].GetMetric()[0].GetGauge().GetValue(), nil
 }

@@ -60,6 +60,7 @@ func (r *Runner) pollSummary(parent context.Context) time.Duration {
 	defer cancel()
 	summary, err := ReadSummary(ctx, r.config.Bucket)
 	if err == nil {
+		summary.Deadlines = nil // Only a sweep needs them, and reads them itself.
 		r.summary.Store(summary)
 		r.usage.applySummary(summary)
 	}
