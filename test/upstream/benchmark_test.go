@@ -14,7 +14,7 @@ import (
 	"github.com/caldera-inference/tandem/internal/llama/llamatest"
 )
 
-const roundCount, firstTokenSampleCount = 3, 21
+const roundCount, firstTokenSampleCount = 3, 15
 
 // newBenchmarkRequest states each sampling option, because a server has its own defaults.
 func (c *testCluster) newBenchmarkRequest(question string, maxTokens int) object {
@@ -37,6 +37,8 @@ func (c *testCluster) measureFirstToken(body object, isConversation bool) {
 		var delays [2][]time.Duration
 		var promptTokens [2]int
 		for range firstTokenSampleCount {
+			_, err := readAnswer(c.t.Context(), c.listEndpoints()[0], maps.Clone(body), nil) // Otherwise only the first endpoint would prefill.
+			mustSucceed(c.t, err)
 			for index, url := range c.listEndpoints() {
 				time.Sleep(20 * time.Millisecond)
 				start := time.Now()

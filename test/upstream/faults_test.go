@@ -8,10 +8,13 @@ import (
 	"strings"
 	"syscall"
 	"testing"
+	"time"
 
+	"github.com/caldera-inference/tandem/client"
 	"github.com/caldera-inference/tandem/internal/llama/llamatest"
 	"github.com/caldera-inference/tandem/internal/operations/cluster"
 	"github.com/caldera-inference/tandem/internal/testtools/longtest"
+	"github.com/caldera-inference/tandem/internal/upstream/mockserver"
 )
 
 const (
@@ -206,4 +209,37 @@ func TestConversationStaysWithItsServer(t *testing.T) {
 		messages = append(messages, object{"role": "assistant", "content": result.output}, object{"role": "user", "content": "Continue."})
 	}
 	t.Error("no later turn has found the prefix of its conversation")
+}
+
+func TestSurvivorsShareThePrefills(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
+	t.Parallel()
+	const streamCount, promptLength = 60, 10
+	var servers []server
+	for range 3 {
+		servers = append(servers, mockServer{mockserver.Start(t, mockserver.Config{TokenInterval: 100 * time.Millisecond})})
+	}
+	c := startCluster(t, servers)
+	for index := range streamCount {
+		stream, err := c.api.CreateSession(t.Context(), client.CreateRequest{Model: c.model, Prompt: fmt.Sprintf("%0*d", promptLength, index), MaxTokens: 10_000})
+		mustSucceed(t, err)
+		_, err = stream.Next()
+		mustSucceed(t, err)
+		t.Cleanup(stream.Close)
+	}
+	countRequests := func(index int) (openCount, resumedCount int) {
+		requests, openCount := servers[index].(mockServer).ListRequests()
+		return openCount, len(slices.DeleteFunc(requests, func(request mockserver.Request) bool { return len(request.Prompt) <= promptLength }))
+	}
+	mustSucceed(t, c.Signal(c.Nodes[0], syscall.SIGKILL))
+	var openCounts, resumedCounts [3]int
+	waitUntil(t, "the survivors run all streams", func() bool {
+		for index := range servers {
+			openCounts[index], resumedCounts[index] = countRequests(index)
+		}
+		return openCounts[1]+openCounts[2] == streamCount
+	})
+	if t.Logf("the servers have resumed %v turns", resumedCounts); resumedCounts[1] == 0 || resumedCounts[2] == 0 {
+		t.Error("one survivor prefills for all streams")
+	}
 }

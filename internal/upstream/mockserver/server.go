@@ -152,7 +152,7 @@ func (s *Server) serveRequest(writer http.ResponseWriter, request *http.Request)
 		writeError(writer, http.StatusUnauthorized, "Invalid API Key")
 	case path == "/props":
 		writeJSON(writer, http.StatusOK, object{
-			"default_generation_settings": object{"n_ctx": contextTokens}, "total_slots": 16, "chat_template": chatTemplate, "eos_token": "<|im_end|>",
+			"default_generation_settings": object{"n_ctx": contextTokens}, "total_slots": 64, "chat_template": chatTemplate, "eos_token": "<|im_end|>",
 		})
 	case path == "/tokenize":
 		s.serveTokenize(writer, request)
