@@ -57,33 +57,38 @@ func (c *testCluster) measureFirstToken(body object, isConversation bool) {
 	}
 }
 
-// measureThroughput logs the tokens a second of clientCount clients, each of which sends body requestCount times.
-func (c *testCluster) measureThroughput(body object, clientCount, requestCount int) {
-	for round := range 1 + roundCount {
-		var rates [2]float64
-		for index, url := range c.listEndpoints() {
-			var clients errgroup.Group
-			var tokenCount atomic.Int64
-			start := time.Now()
-			for range clientCount {
-				clients.Go(func() error {
-					for range requestCount {
-						result, err := readAnswer(c.t.Context(), url, maps.Clone(body), nil)
-						if err != nil {
-							return err
-						}
-						tokenCount.Add(int64(result.countOutputTokens()))
-					}
-					return nil
-				})
+// sendBatch sends body from clientCount clients at once, and returns the number of their tokens.
+func (c *testCluster) sendBatch(url string, body object, clientCount int) int64 {
+	var clients errgroup.Group
+	var tokenCount atomic.Int64
+	for range clientCount {
+		clients.Go(func() error {
+			result, err := readAnswer(c.t.Context(), url, maps.Clone(body), nil)
+			if err == nil {
+				tokenCount.Add(int64(result.countOutputTokens()))
 			}
-			mustSucceed(c.t, clients.Wait())
-			rates[index] = float64(tokenCount.Load()) / time.Since(start).Seconds()
+			return err
+		})
+	}
+	mustSucceed(c.t, clients.Wait())
+	return tokenCount.Load()
+}
+
+// measureThroughput logs the tokens a second of clientCount clients, each of which sends body requestCount
+// times. The endpoints alternate after each request, because a shared machine's speed changes within seconds.
+func (c *testCluster) measureThroughput(body object, clientCount, requestCount int) {
+	c.sendBatch(c.listEndpoints()[0], body, clientCount) // This fills the server's cache.
+	for range roundCount {
+		var tokenCounts, seconds [2]float64
+		for range requestCount {
+			for index, url := range c.listEndpoints() {
+				start := time.Now()
+				tokenCounts[index] += float64(c.sendBatch(url, body, clientCount))
+				seconds[index] += time.Since(start).Seconds()
+			}
 		}
-		if round == 0 {
-			continue // It has filled the server's cache.
-		}
-		c.t.Logf("%d clients: %.1f tokens/s directly, %.1f through Tandem (%.1f%%)", clientCount, rates[0], rates[1], 100*rates[1]/rates[0])
+		directRate, rate := tokenCounts[0]/seconds[0], tokenCounts[1]/seconds[1]
+		c.t.Logf("%d clients: %.1f tokens/s directly, %.1f through Tandem (%.1f%%)", clientCount, directRate, rate, 100*rate/directRate)
 	}
 }
 
@@ -106,12 +111,12 @@ func BenchmarkLlamaServer(b *testing.B) {
 			c.measureFirstToken(body, true)
 		}
 	})
-	b.Run("trained model", func(b *testing.B) {
-		c := startCluster(b, startLlamaServers(b, 1, llamatest.TrainedModel))
-		for _, sentenceCount := range []int{0, 40} {
+	for _, sentenceCount := range []int{0, 40} {
+		b.Run(fmt.Sprintf("throughput after %d sentences", sentenceCount), func(b *testing.B) {
+			c := startCluster(b, startLlamaServers(b, 1, llamatest.TrainedModel))
 			body := c.newBenchmarkRequest(newLongQuestion(sentenceCount), 100)
-			c.measureThroughput(body, 1, 3)
+			c.measureThroughput(body, 1, 8)
 			c.measureThroughput(body, 4, 2)
-		}
-	})
+		})
+	}
 }

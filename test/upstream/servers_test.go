@@ -3,8 +3,6 @@ package upstream
 import (
 	"fmt"
 	"net/http"
-	"os"
-	"os/exec"
 	"path/filepath"
 	"strings"
 	"syscall"
@@ -51,7 +49,7 @@ type process struct {
 	t                testing.TB
 	arguments        []string
 	address, logPath string
-	command          *exec.Cmd
+	child            *cluster.Process
 }
 
 // startProcesses starts count servers, each with arguments and a --port of its own.
@@ -79,31 +77,28 @@ func startLlamaServers(t testing.TB, count int, model string, arguments ...strin
 }
 
 func (p *process) start() {
-	log, err := os.OpenFile(p.logPath, os.O_CREATE|os.O_APPEND|os.O_WRONLY, 0o600)
+	var err error
+	p.child, err = cluster.StartProcess(p.arguments, p.logPath)
 	mustSucceed(p.t, err)
-	defer log.Close()
-	p.command = exec.Command(p.arguments[0], p.arguments[1:]...)
-	p.command.Stdout, p.command.Stderr, p.command.SysProcAttr = log, log, &syscall.SysProcAttr{Setpgid: true}
-	mustSucceed(p.t, p.command.Start())
 }
 
 func (p *process) getURL() string { return "http://" + p.address }
 
 func (p *process) Kill() {
-	if p.command != nil {
-		mustSucceed(p.t, syscall.Kill(-p.command.Process.Pid, syscall.SIGKILL))
-		_ = p.command.Wait() // It reports the signal.
-		p.command = nil
+	if p.child != nil {
+		mustSucceed(p.t, syscall.Kill(-p.child.GetPID(), syscall.SIGKILL))
+		<-p.child.Exited()
+		p.child = nil
 	}
 }
 
-func (p *process) Freeze() { mustSucceed(p.t, syscall.Kill(-p.command.Process.Pid, syscall.SIGSTOP)) }
+func (p *process) Freeze() { mustSucceed(p.t, syscall.Kill(-p.child.GetPID(), syscall.SIGSTOP)) }
 
 func (p *process) Restore() {
-	if p.command == nil {
+	if p.child == nil {
 		p.start()
 	}
-	mustSucceed(p.t, syscall.Kill(-p.command.Process.Pid, syscall.SIGCONT))
+	mustSucceed(p.t, syscall.Kill(-p.child.GetPID(), syscall.SIGCONT))
 	waitUntil(p.t, "the server with the log "+p.logPath+" is ready", func() bool {
 		response, err := http.Get(p.getURL() + "/health")
 		return err == nil && response.Body.Close() == nil && response.StatusCode == http.StatusOK
