@@ -54,6 +54,51 @@ Refusal from 50 ms also refused a quarter of an ordinary ramp on two shared core
 
 **The price of the yield** is that a starved gateway leaves connections in the kernel's queue for many seconds, including those of clients that want to resume. Answering them sooner would stop its streams.
 
+## A stall is no overload
+
+The rule above refused creates from a mean of each sample's longest delay. A hypervisor's stalls reach that too, and so did eight clients under the race detector, and 128 clients with one-token turns while no stream ran. Refusing frees nothing in any of these. Three changes replace it:
+
+- **Only a standing delay counts.** After a stall, the next timer is on time. A member is now overloaded once no timer of three samples was, as in CoDel. Stalls still make it contended, because longer timeouts are right for them.
+- **The effect is a limit on calls, not a refusal.** The gateway keeps the calls that it has, and always may have 16. Further creates wait in order, or in the [queue](../docs/capacity.md).
+- **Afterwards the limit doubles every 2 s,** which replaces the window of eight creates. Otherwise all that waited would start at once.
+
+| Standing delay from | `cpu_shortage`: admitted (longest pause, s) | The same with 65% of the CPU withheld | Simulated gateway: admitted of 500 |
+|---|---|---|---|
+| The former rule | 125 (1.7) | | 304 |
+| 50 ms | 120 (1.0) | 24 (8.1), 29 (4.4) | 335 |
+| 30 ms (chosen) | See below | | 248 |
+| 20 ms | 139 (1.6); 42 (1.2) with 50% withheld | 18 (5.4), 32 (2.6) | Not comparable: that run ended early |
+| 10 ms | 129 (0.7) | | |
+
+The CPU was withheld by real-time threads, in bursts of about 6 ms and stalls of 150 to 800 ms. **At 65% no rule can pass:** the script's 26 processes then pause even 18 streams. CI therefore runs it on the [guest clock](guest-clock.md).
+
+**Rejected: four consecutive long delays,** instead of samples. The simulator measures each frame, so one burst counted, and its gateway admitted 88 streams of 500.
+
+## Idle sessions of a slow node
+
+On 126 nodes, hosts lost 50 to 90% of their CPU for 10 to 30 s. Six nodes found themselves slow, and moved 57,778 mostly idle sessions, for a minute after their hosts had recovered. Idle sessions now stay until their next turn, a drain or a failure of that node. In `TestSlowNodeKeepsIdleSessionsUntilItDrains`, none of 30 moves (24 before). The price is that a next turn on a node that stays slow first has to move its session.
+
+## Failovers that follow a failure
+
+With hosts at a twentieth of the link budget, 4 of 24 simulated seeds of `TestRackLossOnSlowHosts` had false failovers, one of them 480 with a pause over 3 s. Each began 200 to 300 ms after the crash, when a slow host's queue first reached about 100 ms. No ping had shown a delay yet. A session with two voters then had a lone survivor, whose copy is not paced, and that caused the next.
+
+| Option | Seeds with false failovers |
+|---|---|
+| None | 4 of 24 |
+| A copy's window doubles at most every 50 ms | 1 of 8 |
+| At most every 100 ms | 1 of 24 |
+| A crash counts as a delay of 100 ms, which decays over 10 s | 0 of 24 |
+| For a second after any suspicion, new pings get 250 ms | 0 of 40 |
+| The same, only after a refusal or a confirmed silence (chosen) | 0 of 24 |
+
+The fourth would have slowed the detection of a second fault for seconds. The last two leave the pings before the failure alone, so a frozen rack is detected as fast as before.
+
+## One lost packet, and a late owner
+
+On separate machines, the only false suspicions without steal came after 205 to 222 ms, at both ends of a path: one retransmission, against a timeout of 200 ms. A peer that answers the second observer now gets 250 ms from the first ping. A cut of a single path is therefore detected after 300 ms instead of 200. Of 800 simulated seeds of a lossy rack, 4 failed before this and the previous change, 2 between them, and 1 after both.
+
+On 240 nodes, a follower without blocks took over from an owner that was 2 to 3 s late but still sending, and prefilled for 10 s. Such a follower now waits up to 4 s if the prefill would exceed the pause limit anyway. That adds 2.7 s where the owner never hears again. Neither change has run on separate machines.
+
 ## A gateway that loses its CPU
 
 `starved_gateway.py` lets a gateway with 3,000 streams at 4 tokens a second share its core with eight busy loops. One message for each stream then takes longer than the gateway's lease, so even flow control delivered nothing.
@@ -83,6 +128,15 @@ On 60 machines, a first token had taken 0.34 s at the median and up to 12.8 s. *
 | 10 | 10.6 (13.3) | 10.1 (14.7) |
 
 The original run's rate was not recorded. Its median fits about five a second, at which the copies after its 175 false failovers would have taken single nodes past the limit.
+
+In the simulator, with 12 such nodes and two seeds:
+
+| Prompts a second for each node | 1.2 | 2 | 3 | 4 | 5 | 8 |
+|---|---|---|---|---|---|---|
+| Median, s | 0.10 | 0.13 | 0.18 | 0.29 | 0.44 | 1.4 |
+| p99 of the worse seed, s | 0.55 | 0.41 | 0.56 | 0.97 | 1.3 | 2.9, and rising |
+
+**This is unchanged, because no order of the copies helps above the budget.** Serving inputs one after another would halve the median there, but not the p99. A refusal would only move the wait to the queue. Charging a packet's header once for each answer would raise the capacity by at most a quarter (computed), and only for blocks of a few bytes. `TestRampWithinLinkBudget` keeps the goal of 1 s at three prompts a second.
 
 **Wrong guess:** that new prompts waited behind rebuilds of 10 s. The fake engine computes instant prompts beside those.
 
