@@ -59,18 +59,18 @@ Refusal from 50 ms also refused a quarter of an ordinary ramp on two shared core
 The rule above refused creates from a mean of each sample's longest delay. A hypervisor's stalls reach that too, and so did eight clients under the race detector, and 128 clients with one-token turns while no stream ran. Refusing frees nothing in any of these. Three changes replace it:
 
 - **Only a standing delay counts.** After a stall, the next timer is on time. A member is now overloaded once no timer of three samples was, as in CoDel. Stalls still make it contended, because longer timeouts are right for them.
-- **The effect is a limit on calls, not a refusal.** The gateway keeps the calls that it has, and always may have 16. Further creates wait in order, or in the [queue](../docs/capacity.md).
+- **The effect is a limit on calls, not a refusal.** The gateway keeps the calls that it has, and always may have 16. Further creates wait in order, or in the gateway's queue.
 - **Afterwards the limit doubles every 2 s,** which replaces the window of eight creates. Otherwise all that waited would start at once.
 
 | Standing delay from | `cpu_shortage`: admitted (longest pause, s) | The same with 65% of the CPU withheld | Simulated gateway: admitted of 500 |
 |---|---|---|---|
 | The former rule | 125 (1.7) | | 304 |
 | 50 ms | 120 (1.0) | 24 (8.1), 29 (4.4) | 335 |
-| 30 ms (chosen) | See below | | 248 |
+| 30 ms (chosen), with the queue, which keeps offering creates | 331 (1.2), 199 (1.1); 99 (1.4) and 74 (5.0) with 50% withheld | | 248 |
 | 20 ms | 139 (1.6); 42 (1.2) with 50% withheld | 18 (5.4), 32 (2.6) | Not comparable: that run ended early |
 | 10 ms | 129 (0.7) | | |
 
-The CPU was withheld by real-time threads, in bursts of about 6 ms and stalls of 150 to 800 ms. **At 65% no rule can pass:** the script's 26 processes then pause even 18 streams. CI therefore runs it on the [guest clock](guest-clock.md).
+The CPU was withheld by real-time threads, in bursts of about 6 ms and stalls of 150 to 800 ms. **At 65% no rule can pass:** the script's 26 processes then pause even 18 streams. At 50%, one of three runs failed too. CI runs it on the [guest clock](guest-clock.md), where four runs at 50% paused for 1.1 to 1.5 s. `drain_under_cpu_shortage` paused for 2.4 to 3.9 s in four runs at 50% on the real clock.
 
 **Rejected: four consecutive long delays,** instead of samples. The simulator measures each frame, so one burst counted, and its gateway admitted 88 streams of 500.
 
@@ -110,6 +110,8 @@ On 240 nodes, a follower without blocks took over from an owner that was 2 to 3 
 | At most 1 s, and no spacing after a discarded message | 1.65, 4.4 |
 
 **So this is better, but not reliably within 3 s.** With twelve loops, the second version still paused for 8 to 11 s. Client writes took 27% of the gateway's CPU there, garbage collection 16%, ticks 18% and the logging of pauses 8%.
+
+Later runs on four cores did not reproduce the 4.4 s. That same version paused for 1.35 and 1.41 s, and the one with the standing delay for 1.05, 1.29 and 1.32 s, or 1.85 s with twelve loops. Client writes then took 87% of the gateway's CPU. Nothing was changed for this case, so the cause of the 4.4 s is unknown.
 
 In the simulator, a gateway that slowed fivefold suspected all nodes, and its search for relays kept its queue full. A contended member now adds its own delay to the timeout, and searches for a relay only for a suspected peer.
 
