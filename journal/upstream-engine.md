@@ -41,6 +41,7 @@ The first was read in the source of nearby releases, and all were observed.
 | It runs a chat parser even in `/completion`, and answers 500 once the output has invalid UTF-8. | A random model failed on every server in turn, with `restore_failed`. The driver passes an empty `chat_parser`. |
 | It silently ignores a grammar that it cannot parse. | The driver checks each token itself, and repeats the request from the last valid one. |
 | It closes a stream's connection without announcing that. | Streams use a connection each. |
+| By default its four slots share one context, and an overflow ends all requests with a 500. | A failover would cause the next. `tandem check-engine` showed it. The driver continues those turns one at a time. |
 | It reports no token attributes. | Control tokens are those whose text tokenizes differently with `parse_special`. |
 
 Only byte-level BPE vocabularies have been tested.
@@ -51,7 +52,7 @@ A broken stream is followed by a health check. If that fails too, the whole engi
 
 A frozen process is noticed after 3 s without output or a reply, counted in ticks so that the node's own stall is excluded. A shorter time would risk the prefill of all contexts whenever a Python server's event loop tokenizes a long input.
 
-A server that answers but generates nothing is harder, because most send nothing during a prefill. The first guess allowed 2 ms a token. SmolLM2 on one core of conda-forge's build takes about 30 ms, so it became 50 ms, for at most 10 minutes. Only a request that started before the silence extends the timeout; otherwise new arrivals would excuse a stuck server forever.
+A server that answers but generates nothing is harder, because most send nothing during a prefill. The first guess allowed 2 ms a token. SmolLM2 on one core of conda-forge's build took 33 ms for each of a short prompt, so it became 50 ms, for at most 10 minutes. Only a request that started before the silence extends the timeout; otherwise new arrivals would excuse a stuck server forever.
 
 ### Shortest first
 

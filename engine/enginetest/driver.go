@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -13,6 +14,9 @@ import (
 	"github.com/caldera-inference/tandem/engine/cachelayout"
 	"github.com/caldera-inference/tandem/internal/node/blockstore"
 )
+
+// maxTurnLength exceeds the output of any check.
+const maxTurnLength = 2*maxShortInterval + 2
 
 // minEventTimeout allows for a slow test machine.
 var minEventTimeout = time.Minute
@@ -110,6 +114,9 @@ func (d *driver) allowTokens(tokenCount int, batch ...*sequence) {
 			if err := s.openSequence(d); err != nil {
 				d.fail(err)
 				break
+			}
+			if d.info.IsLogOnly { // A server generates beyond Limit, to the end of the turn.
+				s.start.MaxTokens = min(maxTurnLength, cmp.Or(d.info.MaxContextTokens, math.MaxInt)-s.start.OutputStart)
 			}
 			s.id = engine.SequenceID(lastSequenceID.Add(1))
 			d.sequences[s.id] = s

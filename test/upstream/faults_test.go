@@ -10,6 +10,8 @@ import (
 	"testing"
 	"time"
 
+	"golang.org/x/sync/errgroup"
+
 	"github.com/caldera-inference/tandem/client"
 	"github.com/caldera-inference/tandem/internal/llama/llamatest"
 	"github.com/caldera-inference/tandem/internal/operations/cluster"
@@ -183,6 +185,25 @@ func TestLlamaServerFaults(t *testing.T) {
 	c := startCluster(t, startLlamaServers(t, 3, llamatest.RandomModel))
 	c.checkFaults(turnCases, faults)
 	c.checkFaults([]turnCase{stopCase}, faults[:1])
+}
+
+// By default the slots of llama-server share one context, which fits only one of these turns.
+func TestLlamaServerCacheOverflow(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, startLlamaServers(t, 3, llamatest.RandomModel, "--ctx-size", "2048"))
+	var clients errgroup.Group
+	for index := range 9 {
+		clients.Go(func() error {
+			body := maps.Clone(turnCases[1].body)
+			body["model"], body["input"] = c.model, strings.Repeat(fmt.Sprint(index), 600)
+			result, err := readAnswer(t.Context(), c.url+turnCases[1].path, body, nil)
+			if err == nil {
+				turnCases[1].checkAnswer(t, result)
+			}
+			return err
+		})
+	}
+	mustSucceed(t, clients.Wait())
 }
 
 func TestConversationStaysWithItsServer(t *testing.T) {

@@ -23,6 +23,8 @@ import (
 type driver struct {
 	client *upstream.Client
 	model  atomic.Pointer[model]
+	// overflowSlot is held by the one turn that continues after the server's cache has overflowed.
+	overflowSlot chan struct{}
 }
 
 // model is immutable.
@@ -36,7 +38,7 @@ type model struct {
 // New returns the driver for the server of client.
 func New(client *upstream.Client) upstream.Driver {
 	client.ClosesStreams = true
-	return &driver{client: client}
+	return &driver{client: client, overflowSlot: make(chan struct{}, 1)}
 }
 
 // properties is the response of /props.

@@ -5,6 +5,8 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strings"
+	"time"
 
 	"github.com/caldera-inference/tandem/engine"
 	"github.com/caldera-inference/tandem/internal/llama/turn"
@@ -16,6 +18,8 @@ const (
 	maxFutileCount = 8
 	// characterSlack further tokens let the server complete the character inside which the token limit falls.
 	characterSlack = 16
+	// overflowProgressInterval lies between the defaults of the timeouts for silence and for progress.
+	overflowProgressInterval = 10 * time.Second
 	// emptyParser replaces the server's default parser, which reads the whole output again for each
 	// token, and fails the request if that is not valid UTF-8.
 	emptyParser = `{"parsers":[{"type":"epsilon"}],"rules":{},"root":0}`
@@ -93,21 +97,56 @@ func (d *driver) Generate(ctx context.Context, request *upstream.Request, emit f
 		RepetitionPenalty: getFactor(parameters.RepetitionPenalty), FrequencyPenalty: parameters.FrequencyPenalty, PresencePenalty: parameters.PresencePenalty,
 		MaxTokens: g.remainingCount, Parser: emptyParser, IsStreamed: true, ReportsProgress: true, FinalFields: []string{"stop_type", "tokens_predicted"},
 	}
+	hasOverflowSlot := false
+	defer func() {
+		if hasOverflowSlot {
+			<-d.overflowSlot
+		}
+	}()
 	for futileCount := 0; futileCount < maxFutileCount; futileCount++ {
 		body.Prompt, g.generatedCount, g.pending = g.tokens, 0, nil
 		if body.Grammar, err = g.turn.FormatGBNF(ctx); err != nil {
 			return err
 		}
 		err = upstream.PostStream(ctx, d.client, "/completion", &body, func(event *completionEvent) error { return g.handleEvent(ctx, event) })
-		if !errors.Is(err, errRestart) || g.isComplete() {
+		if !errors.Is(err, errRestart) && !isOverflow(err) || g.isComplete() {
 			return err
+		}
+		if isOverflow(err) && !hasOverflowSlot {
+			if hasOverflowSlot = d.acquireOverflowSlot(ctx, emit); !hasOverflowSlot {
+				return ctx.Err()
+			}
 		}
 		if len(g.tokens) > len(body.Prompt) {
 			futileCount = -1
 		}
 		body.Seed, body.MaxTokens = body.Seed+1, g.remainingCount+characterSlack
 	}
+	if isOverflow(err) {
+		return err
+	}
 	return fmt.Errorf("%w: the model does not continue the requested format in valid UTF-8", engine.ErrInvalidInput)
+}
+
+// isOverflow reports whether the contexts of all slots together have exceeded the cache, which they share by
+// default. The server then ends all its requests, and repeating them at once would have the same result.
+func isOverflow(err error) bool {
+	status, _ := errors.AsType[*upstream.StatusError](err)
+	return status != nil && strings.HasPrefix(status.Message, "Context size has been exceeded")
+}
+
+// acquireOverflowSlot returns false if ctx ends first.
+func (d *driver) acquireOverflowSlot(ctx context.Context, emit func(upstream.Chunk)) bool {
+	for {
+		select {
+		case d.overflowSlot <- struct{}{}:
+			return true
+		case <-time.After(overflowProgressInterval):
+			emit(upstream.Chunk{})
+		case <-ctx.Done():
+			return false
+		}
+	}
 }
 
 func (g *generation) isComplete() bool { return g.remainingCount == 0 || g.turn.IsFinished() }
