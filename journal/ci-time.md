@@ -45,7 +45,7 @@ Measured in one run from a fresh clone, on 32 virtual cores of an AMD EPYC with 
 
 For about 35 minutes, the hypervisor withheld half of the machine's CPU time. Tests of pauses then failed, and every check took about twice as long. The compute phase now measures that share, and the tests on real time reduce their concurrency by it. A change after that phase is not noticed, but the table of times shows each check's share.
 
-The first guess was that the machine had a quota, so the tests were confined to fewer cores and ran in turn. That was wrong: with a quarter of the cores busy, 38% of the demand was still withheld. The cores are slower, not fewer. The partitions now keep all cores, and run in waves. That schedule has run only with stubs for the checks.
+The first guess was that the machine had a quota, so the tests were confined to fewer cores and ran in turn. That was wrong: with a quarter of the cores busy, 38% of the demand was still withheld. The cores are slower, not fewer. The partitions now keep all cores, and run in waves. When that schedule met real steal, 17 tests failed. A [clock without steal](guest-clock.md) has replaced it.
 
 ## A run with cold caches
 
@@ -54,3 +54,15 @@ A run at 6cf873d without the caches of Go, vLLM and the model found three interm
 - `protection_lost` took 7.35 s, and lost the race with the gateway's timeout of 7.5 s. A lone survivor began to ping the nodes that had left earlier only after its search had timed out, and then needed 5 s of their refusals. It now pings them from the search's first failure.
 - `TestClusterLifecycle` read the manifest of a killed launcher just after the next one had taken the lock. The launcher now deletes that file first.
 - Four nodes of the Python example downloaded the model at once, and one download failed. The test now downloads it first.
+
+## Slack for peaks
+
+A run without steal, but beside compilers and simulations at idle priority, failed nine acceptance scenarios. One had a wrong check. The others had late answers, failovers after stalls, and above all refusals for lack of CPU, whose [rule](overload.md) was too eager. Each scenario reserved only its mean, and the heavy ones queue last, so they ran together: two of them kept five cores 60 to 100% busy, including some work at idle priority.
+
+| Change | Effect |
+|---|---|
+| A scenario with a mean above one core reserves 1.5 times that | About 1,350 s instead of 1,020 (computed), which is little more than the other partitions take. On a slow guest clock the factor falls to 1. |
+| Clusters start 250 ms apart | Seventeen had started at once. Not measured alone. |
+| The samples of the run queues keep their files open | Opening them was 31% of the test process's CPU time. |
+| vLLM's build has normal priority until the compute phase ends | At idle priority it had overlapped the tests on real time for 250 s. |
+| A clock that also slows when the tests saturate their own cores | Not built. It would relax the limits on a calm host, and hide a product that needs more CPU. |

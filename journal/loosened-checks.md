@@ -122,3 +122,7 @@ These were not reviewed when they changed. They are weaker than before:
 | `TestInterfaceBudget` waits for three copies of its long prompts before it kills a rack. | It had demanded three complete copies of an idle session whose owner died 0.4 s after `done`, when the buddy may still lack blocks. The budget is checked throughout the added wait. |
 | `LimitRate` scales its rate by the clock's speed. | The same rate on a calm host. Unscaled, a link of 20 Mbit/s had 57 in the members' time, and was not slow. |
 | A script's outer timeout is 1,200 s instead of 300 s. | It is on the kernel's clock, and only ends a hang. |
+| `crash_before_standby_has_log` waits 120 s for a drain, instead of 30 s. | That is its set-up, and no promise limits a drain. It exceeded 30 s once on shared cores. |
+| `TestAllReplicasLost/kill` has an `--idle-timeout` of 32 s instead of 8 s. | The record must still expire within 4 s more, and now also not earlier. |
+| Heavy acceptance scenarios reserve 1.5 times their mean cores, and start 250 ms apart. | Fewer failures that need contention will show. Limits and workloads are unchanged. |
+| The fault suite takes its stalls from `hoststall`. | The same 60 ms. A stall that still lasts now counts too. |

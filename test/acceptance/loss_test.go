@@ -48,27 +48,38 @@ func (c *cluster) expectWaitForReturn(turns []*turn, frozen ...*member) {
 }
 
 func TestAllReplicasLost(t *testing.T) {
-	runWithKillAndFreeze(t, "--nodes 5 --idle-timeout 8s", func(c *cluster, signal syscall.Signal) {
-		u := c.startStreams(1, 4000)[0]
-		s, status := u.session, u.session.waitForStandby()
-		replicas, start := c.findNodes(status.Owner, status.Buddies[0], status.Standby), time.Now()
+	signalReplicas := func(c *cluster, signal syscall.Signal) (u *turn, replicas []*member, start time.Time) {
+		u = c.startStreams(1, 4000)[0]
+		status := u.session.waitForStandby()
+		replicas, start = c.findNodes(status.Owner, status.Buddies[0], status.Standby), time.Now()
 		c.sendSignal(signal, replicas...)
-		if signal == syscall.SIGSTOP {
+		return u, replicas, start
+	}
+	runConcurrently(t, map[string]func(*testing.T){
+		"freeze": func(t *testing.T) {
+			c := startCluster(t, "--nodes 5 --idle-timeout 8s")
+			u, replicas, _ := signalReplicas(c, syscall.SIGSTOP)
 			c.expectWaitForReturn([]*turn{u}, replicas...)
-			return
-		}
-		u.expectOutcome("session_lost")
-		expectEqual(c.t, "session_lost within 10 s", time.Since(start) < 10*time.Second, true)
-		expectEqual(c.t, "state", s.getStatus().State, "failed")
-		c.expectResponse(s.sendRequest("GET", "/events"), 410, "session_lost")
-		c.expectResponse(c.sendRequest(u.request), 410, "session_lost")
-		c.expectResponse(c.sendRequest(s.newTurn("", 1).request), 410, "session_lost")
-		waitUntil(c.t, 12*time.Second, "the failed session expires", func() bool { return s.sendRequest("GET", "").Status == 404 })
-		successor := c.newSession()
-		successor.id = s.id
-		successor.runTurn("", 1)
-		c.waitForEmptyNodes()
-		c.checkUsage()
+		},
+		"kill": func(t *testing.T) {
+			// A failed record also expires by the wall clock, so it must outlast the search on the slowest guest clock.
+			c := startCluster(t, "--nodes 5 --idle-timeout 32s")
+			u, _, start := signalReplicas(c, syscall.SIGKILL)
+			s := u.session
+			u.expectOutcome("session_lost")
+			expectEqual(c.t, "session_lost within 10 s", time.Since(start) < 10*time.Second, true)
+			expectEqual(c.t, "state", s.getStatus().State, "failed")
+			c.expectResponse(s.sendRequest("GET", "/events"), 410, "session_lost")
+			c.expectResponse(c.sendRequest(u.request), 410, "session_lost")
+			c.expectResponse(c.sendRequest(s.newTurn("", 1).request), 410, "session_lost")
+			waitUntil(c.t, 36*time.Second, "the failed session expires", func() bool { return s.sendRequest("GET", "").Status == 404 })
+			expectEqual(c.t, "expiry after --idle-timeout", time.Since(start.Round(0)) > 31*time.Second, true)
+			successor := c.newSession()
+			successor.id = s.id
+			successor.runTurn("", 1)
+			c.waitForEmptyNodes()
+			c.checkUsage()
+		},
 	})
 }
 
