@@ -74,6 +74,7 @@ func TestGeneratedIDsAvoidAFailedCell(t *testing.T) {
 
 			// The cell now executes the creates that other cells have replaced.
 			f.signalMembers(syscall.SIGCONT, listVictims(f)...)
+			f.waitForMetric(`tandem_gateway_cell_ready{cell="cell-1"} 1`) // Until then, the gateways can disagree.
 			waitUntil(t, "cell-1 gets conversations again", func() bool { return f.runChats(time.Now().String())["cell-1"] > 0 })
 			for index := range sessionCount {
 				waitForOnlyLine(t, f.Directory, fmt.Sprint("undetected-", index))
@@ -146,6 +147,7 @@ func TestOneCellGetsAnotherEngineFirst(t *testing.T) {
 		requireNoError(t, f.Restart(t.Context(), node))
 	}
 	f.runCellCommand(0, "add", "1")
+	f.waitForMetric(`tandem_gateway_cell_ready{cell="cell-1"} 1`)
 	waitUntil(t, "cell-1 gets conversations", func() bool { return f.runChats(time.Now().String())["cell-1"] > 0 })
 	f.checkNamedSessions(true)
 	if output := runTandem(t, 0, "status", "--dir", f.Directory); strings.Contains(output, "fingerprint") {

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"maps"
+	"math"
 	"net"
 	"net/http"
 	"os"
@@ -21,7 +22,6 @@ import (
 	"github.com/caldera-inference/tandem/engine/remote"
 	"github.com/caldera-inference/tandem/internal/operations/cluster"
 	"github.com/caldera-inference/tandem/internal/testtools/hoststall"
-	"github.com/caldera-inference/tandem/internal/testtools/longtest"
 )
 
 const (
@@ -136,21 +136,18 @@ func TestCheckEngine(t *testing.T) {
 	requireContains(t, runTandem(t, 1, "check-engine", "--engine-command=true", "--model=a.gguf"), "pass only one")
 }
 
-// TestLinkIsSizedByTheEnginesRate has a link for over 40 streams at the --token-rate of 2, and for 2 at the engine's 50.
-// A slow host still delivers that rate.
-func TestLinkIsSizedByTheEnginesRate(t *testing.T) {
-	longtest.SkipUnlessEnabled(t)
-	t.Parallel()
-	const tokenCount, maxStreamCount, minTokenRate = 50, 8, 10
-	_, local := launchCluster(t, t.TempDir(), "--nodes=2", "--link-gbps=0.009", "--token-rate=2", formatEngineFlag(t, 20*time.Millisecond))
+// startStreams starts up to maxStreamCount streams, each once the one before has tokenCount tokens. It returns the
+// refusal, if any, and the least tokens a second of those.
+func startStreams(t *testing.T, linkGbps string, stepDuration time.Duration, maxStreamCount int, tokenCount uint64) (minRate float64, refusal error) {
+	_, local := launchCluster(t, t.TempDir(), "--nodes=2", "--queue-timeout=0", "--link-gbps="+linkGbps, formatEngineFlag(t, stepDuration))
 	api, err := client.New(client.Config{Gateways: []string{local.Gateways[0].URL}, RetryTimeout: -1})
 	requireNoError(t, err)
+	minRate = math.Inf(1)
 	for range maxStreamCount {
-		stopwatch := hoststall.Start()
+		start := time.Now()
 		stream, err := api.CreateSession(t.Context(), client.CreateRequest{Model: fake.Model, MaxTokens: 100_000})
 		if err != nil {
-			requireContains(t, err.Error(), "no_capacity", "link")
-			return
+			return minRate, err
 		}
 		hasTokens := make(chan bool)
 		go func() {
@@ -161,11 +158,25 @@ func TestLinkIsSizedByTheEnginesRate(t *testing.T) {
 				}
 			}
 		}()
-		if !<-hasTokens || stopwatch.Elapsed() > tokenCount*time.Second/minTokenRate {
-			t.Fatalf("%d tokens took %v, expected over %d a second", tokenCount, stopwatch.Elapsed(), minTokenRate)
+		if !<-hasTokens {
+			t.Fatalf("a stream has ended before token %d", tokenCount)
 		}
+		minRate = min(minRate, float64(tokenCount)/time.Since(start).Seconds())
 	}
-	t.Errorf("%d streams were admitted, which exceed the link budget", maxStreamCount)
+	return minRate, nil
+}
+
+// TestLinkIsSizedByTheEnginesRate has a link for over 20 streams at 40 tokens a second, and for 2 at the engine's 400.
+func TestLinkIsSizedByTheEnginesRate(t *testing.T) {
+	t.Parallel()
+	switch minRate, refusal := startStreams(t, "0.06", 2500*time.Microsecond, 8, 400); {
+	case refusal != nil:
+		requireContains(t, refusal.Error(), "no_capacity", "link")
+	case minRate < 80:
+		t.Skipf("this host generates %.0f tokens a second, at which the link carries all streams", minRate)
+	default:
+		t.Error("8 streams were admitted, which exceed the link budget")
+	}
 }
 
 func TestNodeIsLiveButNotReadyWhileItsEngineLoads(t *testing.T) {
