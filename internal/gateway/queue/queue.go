@@ -219,26 +219,32 @@ func (q *Queue) refuseEntry(entry *Entry, resource wire.Resource, reason string)
 	entry.handler.Refuse(&refusal)
 }
 
-// enforceByteLimit refuses the newest turns of the lowest tier, first those of the tenant with the most bytes.
+// enforceByteLimit refuses the newest turns of the lowest tier, first those of the tenant with the most bytes. One with
+// an attempt in progress is refused only after its reply, but no other turn is refused in its place.
 func (q *Queue) enforceByteLimit() {
-	for q.byteCount > q.config.MaxBytes {
+	var deferred []*Entry
+	for excess := q.byteCount - q.config.MaxBytes; excess > 0; {
 		var last *Entry
 		for _, l := range q.lanes {
-			if entry := l.findNewest(); entry != nil && (last == nil || q.compareRetention(entry, last) < 0) {
+			if entry := l.findNewest(deferred); entry != nil && (last == nil || q.compareRetention(entry, last) < 0) {
 				last = entry
 			}
 		}
 		if last == nil {
 			return
 		}
+		if excess -= last.size; last.attempt != attemptNone {
+			deferred = append(deferred, last)
+			continue
+		}
 		q.refuseEntry(last, wire.ResourceQueue, fmt.Sprintf("the waiting requests exceed the gateway's --queue-memory of %d bytes (exhausted: %s)", q.config.MaxBytes, wire.ResourceQueue))
 	}
 }
 
-// findNewest returns the last entry without an attempt in progress, or nil.
-func (l *lane) findNewest() *Entry {
+// findNewest returns the last entry that excluded does not list, or nil.
+func (l *lane) findNewest(excluded []*Entry) *Entry {
 	for element := l.entries.Back(); element != nil; element = element.Prev() {
-		if entry := element.Value.(*Entry); entry.attempt == attemptNone {
+		if entry := element.Value.(*Entry); !slices.Contains(excluded, entry) {
 			return entry
 		}
 	}

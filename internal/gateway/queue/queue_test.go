@@ -270,3 +270,17 @@ func BenchmarkOffer(b *testing.B) {
 		})
 	}
 }
+
+func TestByteLimitWaitsForTheProbeOfTheLowestTier(t *testing.T) {
+	f, flex, other := newFixture(t, 1, nil), newCreate("/flex"), newCreate("/default")
+	flex.Tier = wire.TierFlex
+	f.addRefused(flex, lacksSlots)
+	f.now = f.now.Add(maxProbeDelay)
+	f.Flush(f.now)
+	f.expectAttempts(flex.Key)
+	f.addRefused(other, lacksSlots)
+	f.answer(flex.Key, lacksSlots)
+	if keys := slices.Sorted(maps.Keys(f.refusals)); !slices.Equal(keys, []string{flex.Key}) {
+		t.Errorf("the refused turns are %q, expected only %s", keys, flex.Key)
+	}
+}
