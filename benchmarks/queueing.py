@@ -94,10 +94,16 @@ class Cluster:
         await asyncio.sleep(delay)
         os.kill(self.manifest["nodes"][0]["pid"], signal.SIGKILL)
 
+    async def get_expected_text(self, api: str, max_tokens: int) -> str:
+        """Repeats the request until it is admitted, because the turns of cancelled requests may still run."""
+        while (result := await self.send_request(APIS.index(api), max_tokens)).error:
+            await asyncio.sleep(1)
+        return result.text
+
     async def report_results(self, name: str, results: list[Result]) -> None:
         completed = [result for result in results if not result.error]
-        kinds = sorted({(APIS.index(result.api), result.max_tokens) for result in completed})
-        expected = {(reference.api, reference.max_tokens): reference.text for reference in await asyncio.gather(*(self.send_request(*kind) for kind in kinds))}
+        kinds = sorted({(result.api, result.max_tokens) for result in completed})
+        expected = dict(zip(kinds, await asyncio.gather(*(self.get_expected_text(*kind) for kind in kinds)), strict=True))
         wrong_count = sum(result.text != expected[result.api, result.max_tokens] for result in completed)
         times = sorted(result.first_token_time for result in completed) or [0]
         longest_gap = max((result.longest_gap for result in completed), default=0)

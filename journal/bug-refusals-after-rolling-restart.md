@@ -14,8 +14,8 @@
 
 **Wrong guess.** We first blamed only the second dead end, and planned to make a node of the same rack the buddy. That would have weakened the protection of the session meanwhile.
 
-**Not fixed.** Each attempt causes one move, so a turn can still get 503 several times. The gateway could repeat it by itself, but in a nearly full cluster that would multiply the moves and renders of each refusal. OpenAI's and Anthropic's APIs start a new session instead.
+**Second fix.** Each attempt causes one move, so a turn could still get 503 several times. Repeating it in the gateway would have multiplied the moves of a nearly full cluster. The [queue](queue.md) now repeats it, since [a full cell causes no moves](bug-refusals-write-etcd.md). With `--queue-timeout 0`, the refusals remain.
 
 **Cost.** A refusal can copy the session's context where it used to select the standby.
 
-**Tests.** `TestNextTurnsAreAdmittedAfterRollingRestart` and `TestPlanMove`. `TestFirstAttemptIsAdmittedAfterRollingRestart` is expected to fail.
+**Tests.** `TestNextTurnsAreAdmittedAfterRollingRestart`, `TestFirstAttemptIsAdmittedAfterRollingRestart` and `TestPlanMove`.

@@ -137,7 +137,7 @@ func TestGoodputUnderOverload(t *testing.T) {
 	for _, continuesSession := range []bool{false, true} {
 		t.Run(fmt.Sprint("continuesSession=", continuesSession), func(t *testing.T) {
 			t.Parallel()
-			w := newQueueWorld(1)
+			w := newQueueWorld(3)
 			requireNoViolation(t, w, func() {
 				w.startCluster()
 				client := queueClient{maxTokens: 40, continuesSession: continuesSession}
