@@ -33,6 +33,7 @@ type model struct {
 	speller    *speller
 	renderer   *prompt.Renderer
 	turns      *turn.Factory
+	formats    prompt.ForeignFormats
 }
 
 // New returns the driver for the server of client.
@@ -67,9 +68,10 @@ func (d *driver) Describe(ctx context.Context, models []upstream.Model) (descrip
 	}
 	// The server ends a turn one token before its slot is full.
 	maxContextTokens := server.Settings.ContextTokens - 1
+	renderer := prompt.NewRenderer(tokens, server.ChatTemplate, maxContextTokens)
 	d.model.Store(&model{
-		vocabulary: tokens, speller: newSpeller(tokens),
-		renderer: prompt.NewRenderer(tokens, server.ChatTemplate, maxContextTokens), turns: turn.NewFactory(tokens, server.ChatTemplate),
+		vocabulary: tokens, speller: newSpeller(tokens), renderer: renderer,
+		turns: turn.NewFactory(tokens, server.ChatTemplate), formats: renderer.FindForeignFormats(server.ChatTemplate),
 	})
 	hash := sha256.New()
 	for _, token := range tokens.Tokens {
@@ -85,6 +87,9 @@ func (d *driver) CheckHealth(ctx context.Context) error { return d.client.GetJSO
 
 func (d *driver) Render(ctx context.Context, input engine.Input) ([]uint32, error) {
 	model := d.model.Load()
+	if err := model.formats.CheckInput(input); err != nil {
+		return nil, err
+	}
 	var serverError error
 	tokens, err := model.renderer.RenderWith(input, func(texts []string) (results [][]uint32, _ error) {
 		results, serverError = d.tokenizeTexts(ctx, texts, false)
