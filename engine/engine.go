@@ -288,7 +288,7 @@ type Event struct {
 	Kind EventKind
 	ID   SequenceID
 
-	// Token and the fields up to State are set with EventToken.
+	// Token and the fields up to PrefilledTokens are set with EventToken.
 	Token uint32
 	// Text is the token's part of the answer: valid UTF-8, possibly empty.
 	Text []byte
@@ -298,6 +298,9 @@ type Event struct {
 	Finish Finish
 	// State is what a restore needs besides tokens and blocks, if anything.
 	State []byte
+	// PrefilledTokens, unless 0, is the number of prompt tokens that an engine with Info.IsLogOnly has
+	// computed, because its cache lacked them. The turn's usage does not count them as cached.
+	PrefilledTokens int
 
 	// Err is set with an EventClosed that no CommandClose asked for. The session
 	// then continues on another node, and ends if it keeps failing. With ErrInvalidInput,

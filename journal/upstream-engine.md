@@ -8,7 +8,7 @@ Tandem could not be put in front of an existing server: each engine had to hand 
 
 ### Placeholder blocks
 
-The node's prefix lookup, its choice of a node for a conversation and `cached_tokens` all rest on blocks. A second, blockless path through the node was rejected unbuilt. The engine instead appends 16 empty bytes for each 64 tokens that its server has computed, and declares `Info.IsLogOnly`. The node needed one changed condition. The price is that `cached_tokens` is an assumption: the server may have evicted the prefix.
+The node's prefix lookup, its choice of a node for a conversation and `cached_tokens` all rest on blocks. A second, blockless path through the node was rejected unbuilt. The engine instead appends 16 empty bytes for each 64 tokens that its server has computed, and declares `Info.IsLogOnly`. The node needed one changed condition. At first `cached_tokens` was therefore an assumption, which a [review](#review) corrected.
 
 ### A chunk is atomic, although the log is not
 
@@ -71,3 +71,19 @@ All were taken on three cores of a machine with a load average of 70 to 200, so 
 ## Codex
 
 No model that can call tools was available: Qwen2.5-0.5B and Qwen3-0.6B were refused. `TestLlamaServerKillDuringCodexToolLoop` therefore runs a random model, and a proxy that forces three calls of an MCP tool and then an answer. It also replaces the tools, and removes Codex's instructions, with which the test exceeded its three minutes. The server that generates the second call gets SIGKILL at its first arguments. Codex finishes without repeating a request, and all arguments are intact. That shows the protocol, not a model's choice to call a tool.
+
+## Review
+
+An independent model-run review changed these.
+
+**Other formats.** A model such as gpt-oss would have returned its reasoning and channel names as the answer, and Llama 3 its calls as text. The driver now examines the template, and refuses those requests. Of 118 templates in TRL 1.21.1, 62 are accepted in full, 29 without optional tool calls, and 22 only for text completions. Five do not compile. A call that starts with `<tool_call>` in another syntax, as for GLM, is accepted, because the grammar takes over at that tag. None of those models was run. One whose template does not mention its reasoning, such as Phi-4-mini-reasoning, returns it as text. `--model` has no such refusal yet.
+
+**`cached_tokens`.** With `--no-cache-prompt`, a repeated prompt was billed as cached. The node now lowers its figure to the server's. It never raises it, because that would reveal another tenant's prefix.
+
+**The shared prompt cache** stays, as an expected failure. The options were compared by reasoning:
+
+| Option | Why not |
+|---|---|
+| `cache_prompt` only if the tenant has a known prefix | The server then still matches beyond that prefix. |
+| The driver assigns slots to tenants | Several nodes may drive one server, which also moves prompts between its slots and its memory. |
+| No cache from the second tenant on | One client could slow all others, and a restarted node forgets the first. |

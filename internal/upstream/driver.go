@@ -89,4 +89,7 @@ type Chunk struct {
 	IsHeld bool
 	// IsPrefilling reports that the server is still computing the context.
 	IsPrefilling bool
+	// PrefilledTokens, unless 0, is the number of Request.Tokens that the server's cache lacked. It
+	// counts only in the turn's first request, and in no chunk after the last one with tokens.
+	PrefilledTokens int
 }

@@ -55,6 +55,7 @@ func (c *Chunk) Append(next Chunk) {
 		c.State = next.State
 	}
 	c.Finish, c.IsHeld = next.Finish, c.IsHeld || next.IsHeld
+	c.PrefilledTokens = max(c.PrefilledTokens, next.PrefilledTokens)
 }
 
 // encodeChunk consumes the output of chunk. isLast reports that the turn ends with it.
@@ -77,7 +78,7 @@ func encodeChunk(chunk *Chunk, isLast bool) ([]engine.Event, error) {
 		}
 		event.State = state.encode()
 	}
-	events[len(events)-1].Finish = chunk.Finish
+	events[0].PrefilledTokens, events[len(events)-1].Finish = chunk.PrefilledTokens, chunk.Finish
 	return events, nil
 }
 

@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/caldera-inference/tandem/engine"
+	"github.com/caldera-inference/tandem/internal/testtools/knownissue"
 	"github.com/caldera-inference/tandem/internal/upstream"
 	"github.com/caldera-inference/tandem/internal/upstream/mockserver"
 )
@@ -98,8 +99,42 @@ func TestLargeOutputIsDividedAmongTokens(t *testing.T) {
 				t.Errorf("token %d has %d bytes of output, %d of text and %d of state", index, size, len(event.Text), len(event.State))
 			}
 		}
-		if _, err := node.finishTurn(newTurn(10, 99), log[:1]); err == nil {
-			t.Error("a turn whose output is partly lost has continued")
+	})
+}
+
+// A continuation must never succeed with a part of the chunk's output.
+func TestTurnContinuesInsideLargeChunk(t *testing.T) {
+	for name, chunk := range map[string]upstream.Chunk{
+		"large output": {Tokens: make([]uint32, 9), Text: make([]byte, 2*engine.MaxTextSize)},
+		"many tokens":  {Tokens: make([]uint32, upstream.MaxChunkTokens+2)},
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			node := startStubNode(t, 0, replayChunks(chunk, upstream.Chunk{Tokens: []uint32{1}, Finish: engine.FinishStop}))
+			expected, err := node.finishTurn(newTurn(10, 999), nil)
+			mustSucceed(t, err)
+			var violations []string
+			if actual, err := node.finishTurn(newTurn(10, 999), expected[:1]); err != nil {
+				violations = append(violations, name+": "+err.Error())
+			} else if describeOutput(actual) != describeOutput(expected) {
+				violations = append(violations, name+": the output has changed")
+			}
+			knownissue.Issue{Violation: "too large to be saved at once$"}.CheckViolations(t, violations...)
+		})
+	}
+}
+
+func TestOnlyTheFirstPrefillIsReported(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		node := startStubNode(t, 0, func(_ context.Context, _ *upstream.Request, emit func(upstream.Chunk)) error {
+			emit(upstream.Chunk{IsPrefilling: true, PrefilledTokens: 7})
+			emit(upstream.Chunk{Tokens: []uint32{1}, Finish: engine.FinishStop})
+			return nil
+		})
+		for outputCount, expected := range []int{7, 0} {
+			log, err := node.finishTurn(newTurn(10, 99), make([]engine.Event, outputCount))
+			if mustSucceed(t, err); log[outputCount].PrefilledTokens != expected {
+				t.Errorf("after %d tokens, PrefilledTokens is %d, expected %d", outputCount, log[outputCount].PrefilledTokens, expected)
+			}
 		}
 	})
 }

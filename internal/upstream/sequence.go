@@ -101,6 +101,9 @@ func (s *sequence) generateTurn(ctx context.Context, driver Driver, report func(
 		if ctx.Err() != nil {
 			return
 		}
+		if len(s.request.Tokens) > s.request.OutputStart {
+			chunk.PrefilledTokens = 0 // A failover's prefill does not change the usage.
+		}
 		events, err := s.encoder.addChunk(chunk)
 		switch {
 		case err != nil:

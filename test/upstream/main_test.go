@@ -93,16 +93,20 @@ func (c *testCluster) getOwner(sessionID string) *cluster.Member {
 }
 
 func (c *testCluster) getMetric(node *cluster.Member, name string) float64 {
-	response, err := http.Get(node.AdminURL + "/metrics")
-	mustSucceed(c.t, err)
+	return fetchMetric(c.t, node.AdminURL, name)
+}
+
+func fetchMetric(t testing.TB, baseURL, name string) float64 {
+	response, err := http.Get(baseURL + "/metrics")
+	mustSucceed(t, err)
 	defer response.Body.Close()
 	metrics, err := io.ReadAll(response.Body)
-	mustSucceed(c.t, err)
+	mustSucceed(t, err)
 	match := regexp.MustCompile(fmt.Sprintf(`(?m)^%s (.*)$`, name)).FindSubmatch(metrics)
 	if match == nil {
-		c.t.Fatalf("%s has no metric %s", node.Name, name)
+		t.Fatalf("%s has no metric %s", baseURL, name)
 	}
 	value, err := strconv.ParseFloat(string(match[1]), 64)
-	mustSucceed(c.t, err)
+	mustSucceed(t, err)
 	return value
 }

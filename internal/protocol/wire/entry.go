@@ -18,7 +18,7 @@ const (
 	EntryDone
 	// EntryChecksums records the checksums of the next blocks of the context.
 	EntryChecksums
-	// EntryCached records how many of the turn's input tokens needed no prefill.
+	// EntryCached records how many of the turn's input tokens needed no prefill. A later one replaces it.
 	EntryCached
 	// EntryFault records that an engine failed while it ran the turn.
 	EntryFault

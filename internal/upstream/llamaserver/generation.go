@@ -54,8 +54,14 @@ type completionEvent struct {
 	Content        string    `json:"content"`
 	Tokens         []uint32  `json:"tokens"`
 	GeneratedCount int       `json:"tokens_predicted"`
-	Progress       *struct{} `json:"prompt_progress"`
+	Progress       *progress `json:"prompt_progress"`
 	StopType       string    `json:"stop_type"`
+}
+
+// progress describes the prefill of a prompt.
+type progress struct {
+	TokenCount  int `json:"total"`
+	CachedCount int `json:"cache"`
 }
 
 // generation is the state of one Generate.
@@ -68,6 +74,8 @@ type generation struct {
 	remainingCount int
 	// generatedCount is the last completionEvent.GeneratedCount of the current stream.
 	generatedCount int
+	// isRepeated reports that the current stream is not the first, whose prefill alone counts for the usage.
+	isRepeated bool
 	// pending ends with a control token, which may have ended the turn. Only the next event tells.
 	pending []uint32
 }
@@ -120,7 +128,7 @@ func (d *driver) Generate(ctx context.Context, request *upstream.Request, emit f
 		if len(g.tokens) > len(body.Prompt) {
 			futileCount = -1
 		}
-		body.Seed, body.MaxTokens = body.Seed+1, g.remainingCount+characterSlack
+		body.Seed, body.MaxTokens, g.isRepeated = body.Seed+1, g.remainingCount+characterSlack, true
 	}
 	if isOverflow(err) {
 		return err
@@ -154,7 +162,11 @@ func (g *generation) isComplete() bool { return g.remainingCount == 0 || g.turn.
 func (g *generation) handleEvent(ctx context.Context, event *completionEvent) error {
 	switch {
 	case event.Progress != nil:
-		g.emit(upstream.Chunk{IsPrefilling: true})
+		chunk := upstream.Chunk{IsPrefilling: true}
+		if !g.isRepeated {
+			chunk.PrefilledTokens = event.Progress.TokenCount - event.Progress.CachedCount
+		}
+		g.emit(chunk)
 		return nil
 	case g.isComplete():
 		return errRestart

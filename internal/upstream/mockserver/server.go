@@ -236,7 +236,7 @@ func (s *Server) serveCompletion(writer http.ResponseWriter, request *http.Reque
 		fmt.Fprintf(writer, "data: %s\n\n", data)
 		writer.(http.Flusher).Flush()
 	}
-	sendEvent(object{"prompt_progress": object{"total": len(body.Prompt)}})
+	sendEvent(object{"prompt_progress": object{"total": len(body.Prompt), "cache": len(body.Prompt) - 1}})
 	content, stopType := "", "limit"
 	for index, id := range tokens {
 		time.Sleep(s.config.TokenInterval)

@@ -77,6 +77,12 @@ func (r *Runner) finishAfterToken(finish engine.Finish) Outcome {
 }
 
 func (r *Runner) appendToken(output *generation.Output) {
+	if output.PrefilledTokens > 0 {
+		turn := r.log.GetLastTurn()
+		if cachedCount := max(turn.InputTokens-output.PrefilledTokens, 0); cachedCount < turn.CachedTokens {
+			r.log.AppendEntry(&wire.Entry{Kind: wire.EntryCached, CachedTokens: cachedCount})
+		}
+	}
 	r.log.AppendEntry(&wire.Entry{Kind: wire.EntryToken, Token: output.Token, Text: output.Text, Deltas: output.Deltas})
 	r.state = append(r.state[:0], output.State...)
 	r.blocks.FollowLog()
