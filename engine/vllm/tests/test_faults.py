@@ -45,7 +45,9 @@ def cluster(tmp_path_factory: pytest.TempPathFactory) -> Iterator[Cluster]:
     arguments = ["--tool-call-parser=hermes", "--max-model-len=2048", "--num-gpu-blocks-override=65"]
     template = json.loads((MODEL_DIRECTORY / "tokenizer_config.json").read_text())["chat_template"]
     arguments.append(f"--chat-template={ROLE_CHECK}{template}")
-    with start_cluster(tmp_path_factory.mktemp("cluster"), [f"--nodes={CLUSTER_SIZE}", "--queue-timeout=0"], arguments) as started:
+    with start_cluster(
+        tmp_path_factory.mktemp("cluster"), [f"--nodes={CLUSTER_SIZE}", "--queue-timeout=0"], arguments
+    ) as started:
         yield started
 
 
