@@ -199,7 +199,7 @@ func testInvalidInput(t *testing.T, s *stockServer) {
 		if name == "length" && err != nil && !errors.Is(err, engine.ErrContextTooLarge) {
 			t.Errorf("Render returned %v, expected ErrContextTooLarge", err)
 		}
-		if err == nil {
+		if err == nil && len(input.Tokens) == 0 {
 			err = driver.Generate(t.Context(), &request, func(upstream.Chunk) {})
 		}
 		if !errors.Is(err, engine.ErrInvalidInput) {

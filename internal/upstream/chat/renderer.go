@@ -20,6 +20,8 @@ type Tokenizer interface {
 	TokenizeChat(ctx context.Context, request Object) ([]uint32, error)
 	// DecodeTokens returns the text of tokens, which may omit that of control tokens.
 	DecodeTokens(ctx context.Context, model string, tokens []uint32, skipsControlTokens bool) (string, error)
+	// CheckToken returns engine.ErrInvalidInput for a token outside the vocabulary.
+	CheckToken(ctx context.Context, model string, token uint32) error
 }
 
 // Renderer converts input to tokens. It is safe for concurrent use.
@@ -88,9 +90,7 @@ func (r *Renderer) probeLaterSystemRole(ctx context.Context) (bool, error) {
 func (r *Renderer) Render(ctx context.Context, input engine.Input) (tokens []uint32, err error) {
 	switch {
 	case len(input.Tokens) > 0:
-		// SGLang checks the IDs only here, and would crash later. vLLM checks them when it generates.
-		_, err = r.tokenizer.DecodeTokens(ctx, r.model, []uint32{slices.Max(input.Tokens)}, false)
-		return input.Tokens, err
+		return input.Tokens, r.tokenizer.CheckToken(ctx, r.model, slices.Max(input.Tokens))
 	case input.IsRaw:
 		tokens, err = r.TokenizeText(ctx, input.Text, !input.IsContinuation)
 	case len(input.Messages) == 0:

@@ -49,6 +49,8 @@ func (fakeTokenizer) DecodeTokens(_ context.Context, _ string, tokens []uint32, 
 	return text, nil
 }
 
+func (fakeTokenizer) CheckToken(context.Context, string, uint32) error { return nil }
+
 func TestRendererAdaptsToTheServer(t *testing.T) {
 	server := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
 		var body struct{ Prompt string }

@@ -70,7 +70,7 @@ func (d *driver) CheckHealth(ctx context.Context) error { return d.client.GetJSO
 
 func (d *driver) Render(ctx context.Context, input engine.Input) ([]uint32, error) {
 	s := d.server.Load()
-	if s.ToolParser == "" && input.Parameters.ToolChoice == engine.ToolChoiceAuto && len(input.Parameters.Tools) > 0 {
+	if s.ToolParser == "" && len(chat.ListCallableTools(input.Parameters)) > 0 {
 		return nil, fmt.Errorf("%w: tools need a server that is started with --tool-call-parser", engine.ErrInvalidInput)
 	}
 	return s.renderer.Render(ctx, input)
@@ -90,6 +90,12 @@ func (d *driver) DecodeTokens(ctx context.Context, _ string, tokens []uint32, sk
 	}
 	err := d.client.PostJSON(ctx, "/detokenize", chat.Object{"tokens": tokens, "skip_special_tokens": skipsControlTokens}, &response)
 	return response.Text, err
+}
+
+// CheckToken uses /detokenize. The server does not check the tokens of a prompt, and crashes.
+func (d *driver) CheckToken(ctx context.Context, model string, token uint32) error {
+	_, err := d.DecodeTokens(ctx, model, []uint32{token}, false)
+	return err
 }
 
 func (d *driver) Generate(ctx context.Context, request *upstream.Request, emit func(upstream.Chunk)) error {

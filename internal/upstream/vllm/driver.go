@@ -37,6 +37,8 @@ type driver struct {
 	client   *upstream.Client
 	renderer atomic.Pointer[chat.Renderer]
 	plans    *lru.Cache[[sha256.Size]byte, *plan]
+	// validToken and all lower IDs are in the vocabulary.
+	validToken atomic.Uint32
 }
 
 // New returns the driver for the server of client.
@@ -94,6 +96,19 @@ func (d *driver) DecodeTokens(ctx context.Context, model string, tokens []uint32
 	}
 	chunk, _, err := response.ConvertChoice()
 	return string(chunk.Text), err
+}
+
+// CheckToken generates after token, because only that endpoint checks IDs.
+func (d *driver) CheckToken(ctx context.Context, model string, token uint32) error {
+	validToken := d.validToken.Load()
+	if token <= validToken {
+		return nil
+	}
+	err := d.client.PostJSON(ctx, generatePath, chat.Object{"model": model, "token_ids": []uint32{token}, "sampling_params": chat.Object{"max_tokens": 1}}, nil)
+	if err == nil {
+		d.validToken.CompareAndSwap(validToken, token)
+	}
+	return err
 }
 
 // plan is the part of a rendered request that does not depend on its messages or sampling options.
