@@ -4,6 +4,7 @@
 package hoststall
 
 import (
+	"os"
 	"slices"
 	"sync"
 	"time"
@@ -12,7 +13,8 @@ import (
 const (
 	probeInterval = 10 * time.Millisecond
 	// minDuration exceeds the wait for a CPU that other processes of a test use.
-	minDuration = 20 * time.Millisecond
+	minDuration        = 20 * time.Millisecond
+	guestClockVariable = "GUEST_CLOCK_FILE"
 )
 
 // Stall is a period in which one CPU did not run the process.
@@ -96,8 +98,12 @@ func Start() Stopwatch {
 	return Stopwatch{time.Now()}
 }
 
-// Elapsed returns the time since Start, less its stalls.
+// Elapsed returns the time since Start, less its stalls. The command guestclock already omits those of
+// the host. On its clock, the remaining ones come from the load of the tests and the product, so they count.
 func (s Stopwatch) Elapsed() time.Duration {
 	end := time.Now()
+	if os.Getenv(guestClockVariable) != "" {
+		return end.Sub(s.start)
+	}
 	return end.Sub(s.start) - Sum(s.start, end)
 }

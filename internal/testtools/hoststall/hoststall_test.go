@@ -16,7 +16,8 @@ func TestOverlappingStallsCountOnce(t *testing.T) {
 	}
 }
 
-func TestStopwatchOmitsStall(t *testing.T) {
+func TestStopwatchOmitsStallWithoutGuestClock(t *testing.T) {
+	t.Setenv(guestClockVariable, "")
 	const stallDuration = time.Second
 	start, stopwatch := time.Now(), Start()
 	m := getMonitor()
@@ -28,5 +29,9 @@ func TestStopwatchOmitsStall(t *testing.T) {
 	m.mutex.Unlock()
 	if elapsed, wallTime := stopwatch.Elapsed(), time.Since(start); elapsed < 0 || elapsed > wallTime/2 {
 		t.Errorf("Elapsed is %v after a stall of %v, expected at most half of it", elapsed, wallTime)
+	}
+	t.Setenv(guestClockVariable, "path")
+	if elapsed := stopwatch.Elapsed(); elapsed < stallDuration {
+		t.Errorf("on the guest clock, Elapsed is %v after a stall of %v, expected all of it", elapsed, stallDuration)
 	}
 }
