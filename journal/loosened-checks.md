@@ -126,3 +126,27 @@ These were not reviewed when they changed. They are weaker than before:
 | `TestAllReplicasLost/kill` has an `--idle-timeout` of 32 s instead of 8 s. | The record must still expire within 4 s more, and now also not earlier. |
 | Heavy acceptance scenarios reserve 1.5 times their mean cores, and start 250 ms apart. | Fewer failures that need contention will show. Limits and workloads are unchanged. |
 | The fault suite takes its stalls from `hoststall`. | The same 60 ms. A stall that still lasts now counts too. |
+
+## With the queue and the new overload rule
+
+An independent model-run review read these changes, and those of the previous section.
+
+| Change | Verdict |
+|---|---|
+| Limits of 3 s and 15 s in five packages omit the stalls that `hoststall` measures. | Too loose. Its probes have ordinary priority, so with eight busy goroutines on four cores, 4.0 s counted as 0.36 s. Restored for CI: on the guest clock it omits nothing. A plain `go test` still has this allowance. |
+| The guest clock | It hid neither load: it omitted 0.0 s under those goroutines, and under 12 s of page faults. A stopped or blocked product delays no probe. All members and etcd share its rate, so leases keep their relation. At 50% steal, a computation gets 25% more CPU time than on a calm host. |
+| All acceptance `scenario`s but two, about 20 other tests that fill a cluster or lose its nodes, three scripts and vLLM's fault tests run with `--queue-timeout 0`. | Their limits are unchanged, and a queue would have added 30 s to that on a status. But they no longer run the default. Faults with a queue are covered only by `TestConfigurations/queue*`, the queue's own tests and `TestSeedsWithQueue`. |
+| `TestFirstAttemptIsAdmittedAfterRollingRestart` passes with a wait of up to 10 s in the queue. | Without the queue, the first attempt can still be refused. `TestRefusedTurnsStartFewEpochs` is stricter. |
+| A cut of one path is suspected after 300 ms instead of 200 ms, as is any peer for a second after another's crash. Stalls between which a member catches up are no overload. | The product's rules have [changed](overload.md). The limit on pauses has not. |
+| The loss of one of 120 nodes on 10 racks may change 9 of 16 partners. With 100 nodes, the limit was 1. | The price of evenly spaced racks. With 20 racks it is still 1. |
+| The nodes of `gatewaytest` have a suspect timeout of 1 s instead of 200 ms. | Kept. The fault and acceptance suites check the default. |
+| Waits for a condition take up to a minute instead of 10 to 30 s. Two tests wait 30 s instead of 3 s for an exit and a reset. | Kept. Without the feature those events never come. |
+| `TestExpiredTextLeavesTheStore` judges its first read only if that ended before the expiry. | Kept. It now also checks that the store had the text. |
+| `TestLinkIsSizedByTheEnginesRate` runs at an eighth of its rates. | Kept, with the same limit of 8 streams. |
+| `TestUnreadInputItemsAreCharged` has no write deadline, and `TestSampleShowsLastingBacklog` a fixed receive buffer. | Only their set-up changed. The latter's failure was not reproduced. |
+| `TestLossyRackKeepsPauses` requires seed 20367 to pass. | Stricter, but the seed's run has shifted, so that shows no fix. |
+| The `TestConfirmedTurnsSurvive*` tests repeat a 503, and count a repeated delete's 404 as confirmed. | Kept: they check durability. They no longer notice a needless 503. |
+| The simulator does not count a `restore_failed` turn of the session API as confirmed. | Kept. Its client gets an error. The three checks of bills are stricter. |
+| With the new flag `-store`, the fault suite skips two scenarios and one read. It always accepts the protection `stored` at a scenario's end. | Nothing is lost without that flag, since only a store gives that protection. |
+| vLLM's `test_cached_prompt_is_exported` accepts a further restore at its snapshot. | It still forbids one from any earlier position, which would be a repair. It no longer notices a needless restart. |
+| `TestOnlyASilentStreamHasAGoroutine` became `TestOnlyASlowStreamHasAGoroutine`. | It follows a new rule of the product, and checks both transitions. |
