@@ -51,6 +51,8 @@ Start with [pairing.md](pairing.md), [fencing.md](fencing.md), [core-redesign.md
 
 ## Placement, admission and caching
 
+- [A queue instead of refusals](queue.md)
+- [Pausing flex turns](pausing-flex.md)
 - [A failover needs only the log's memory](log-memory.md)
 - [Separating caches by a salt](cache-salt.md)
 - [Finding the nodes that hold a prefix](prefix-lookup.md)
@@ -65,11 +67,16 @@ Start with [pairing.md](pairing.md), [fencing.md](fencing.md), [core-redesign.md
 
 ## The store
 
+- [A node without the store](store-unavailable-node.md)
+- [Power cuts of the store's directory](store-power-cut.md)
+- [The gateway's heap under stored sessions](store-gateway-heap.md)
 - [One chain of objects for each stored session](store-chain.md)
 - [Serving stored sessions without a node](store-gateway.md)
 
 ## Engines
 
+- [Drivers for stock vLLM and SGLang](upstream-drivers.md)
+- [An engine for servers that already run](upstream-engine.md)
 - [vLLM as a stock engine with a plug-in](vllm-plugin.md)
 - [Groups, snapshots and shared block memory in the engine protocol](engine-groups.md)
 - [The token rate of a real engine](engine-token-rate.md)
@@ -144,6 +151,7 @@ Start with [pairing.md](pairing.md), [fencing.md](fencing.md), [core-redesign.md
 
 ## Tests
 
+- [A clock without the hypervisor's steal](guest-clock.md)
 - [The time of CI](ci-time.md)
 - [The deterministic simulator](simulator.md)
 - [One simulator for seeds and for the fleet](one-simulator.md)
@@ -163,6 +171,7 @@ Start with [pairing.md](pairing.md), [fencing.md](fencing.md), [core-redesign.md
 
 ## Benchmarks
 
+- [The fleet at the full rate](fleet-at-full-rate.md)
 - [Recovery on one machine, a cell, a zone and the fleet](recovery-on-separate-machines.md)
 - [Measuring a whole recovery](measuring-recovery.md)
 - [Benchmarks at production density](benchmark-workloads.md) (partly replaced)
@@ -185,10 +194,10 @@ Start with [pairing.md](pairing.md), [fencing.md](fencing.md), [core-redesign.md
 - [`tandem cell add` accepted another cell's endpoint](bug-cell-with-foreign-endpoint.md)
 - [A character whose tokens span two turns was garbled](bug-character-spans-turns.md)
 - [Two unrelated engine faults gave a valid input a 400](bug-coincident-tokenizer-failures.md)
+- [Compaction lost history](bug-compaction.md)
 - [A compaction was refused by a template whose roles must alternate](bug-compaction-breaks-alternation.md)
 - [An automatic compaction removed the tool that the request needs](bug-compaction-drops-needed-tool.md)
 - [After a compaction, `allowed_tools` with a loaded namespace got 400](bug-compaction-refuses-allowed-namespace.md)
-- [Compaction lost history](bug-compaction.md)
 - [`complete_copies` counted a standby without blocks](bug-complete-copies.md)
 - [`tandem usage` ignored logs that were not compressed with gzip](bug-compressed-logs-ignored.md)
 - [A coordinator that is restored alone can vote without its log](bug-coordinator-restored-alone.md)
@@ -289,7 +298,7 @@ Start with [pairing.md](pairing.md), [fencing.md](fencing.md), [core-redesign.md
 - [A recursive `$ref` with sibling keywords got 400](bug-recursive-reference-with-siblings.md)
 - [A reference to an input item got 404](bug-reference-to-input-item.md)
 - [Next turns got 503 after a rolling restart, beside empty nodes](bug-refusals-after-rolling-restart.md)
-- [Each refused turn of a full cluster writes to etcd](bug-refusals-write-etcd.md)
+- [Each refused turn of a full cluster wrote to etcd](bug-refusals-write-etcd.md)
 - [A request that got only 503 was billed beside its retry](bug-refused-request-billed.md)
 - [A gateway that refused connections counted as fenced](bug-refusing-gateway-counted-as-fenced.md)
 - [No alert saw the streams of a reloaded gateway](bug-reload-hides-metrics.md)
@@ -341,6 +350,7 @@ Start with [pairing.md](pairing.md), [fencing.md](fencing.md), [core-redesign.md
 - [A client that read steadily was disconnected](bug-steady-reader-dropped.md)
 - [Three valid requests that depend on a stored response were refused](bug-stored-history-refusals.md)
 - [A referenced item did not load its tools](bug-stored-item-loads-no-tools.md)
+- [Wrong reports about stored sessions](bug-stored-session-misreported.md)
 - [A single sequence stopped without an error](bug-stuck-sequence.md)
 - [A successor dialed much of the fleet at once](bug-successor-dials-index-nodes.md)
 - [Summarized tools returned in a request without tools](bug-summarized-tools-return.md)
@@ -369,6 +379,7 @@ Start with [pairing.md](pairing.md), [fencing.md](fencing.md), [core-redesign.md
 - [An unresolved swap stopped a healthy pair](bug-unresolved-swap-stops-stream.md)
 - [A schema that the vocabulary cannot spell fails its turn](bug-unspellable-schema-fails-engines.md)
 - [An unstored request stayed in a stored session](bug-unstored-continuation.md)
+- [A turn that was lost before the store had its end was billed](bug-unstored-turn-billed.md)
 - [A turn was billed in two periods](bug-usage-in-two-periods.md)
 - [A standby took over without the sampler's state](bug-vote-without-state.md)
 - [A turn that waited for the last old node blocked its session's earlier responses](bug-waiting-turn-blocks-responses.md)

@@ -1,4 +1,4 @@
-// Package knownissues shows the open bugs of README.md on real processes, and checks that fixed ones
+// Package knownissues shows the documented known issues on real processes, and checks that fixed ones
 // stay fixed. Each script starts its own cluster. It exits with 1 after printing the
 // violation, with 0 if there is none, and with 2 if its set-up fails. With --control, it leaves the
 // trigger out. By hand, it needs the directory scripts/ in PYTHONPATH.

@@ -1,5 +1,5 @@
-// Package knownissue marks a test as expected to fail. README.md lists each such test under
-// "Known issues".
+// Package knownissue marks a test as expected to fail. README.md lists the tests of losses and
+// wrong answers, and docs/known-issues.md the others.
 package knownissue
 
 import (
@@ -18,7 +18,7 @@ type Issue struct {
 func (i Issue) CheckViolations(t testing.TB, violations ...string) {
 	t.Helper()
 	if len(violations) == 0 {
-		t.Errorf("no violation matches %q; if the bug is fixed, require that in this test, and remove it from README.md", i.Violation)
+		t.Errorf("no violation matches %q; if the bug is fixed, require that in this test, and remove it from README.md or docs/known-issues.md", i.Violation)
 	}
 	pattern := regexp.MustCompile(i.Violation)
 	for _, violation := range violations {
