@@ -22,7 +22,7 @@ No log or record says that a turn is paused. After a failover or a drain, the ne
 
 ## What was wrong
 
-A follower did not admit a reservation again when only its tier changed from `flex` to `default`. Seed 203 of `TestSeedsWithQueue` found that.
+A follower did not admit a reservation again when only its tier changed from `flex` to `default`. Seed 203 of `TestSeedsWithQueue` found that. A buddy that kept a reservation across an epoch also lost its tier, so a flex turn counted as a default one, beyond the takeover reserve. An independent model-run sweep found that in one of 1,500 seeds.
 
 ## Results
 

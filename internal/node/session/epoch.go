@@ -86,7 +86,7 @@ func (s *Session) findStartCheckpoint(record *wire.Record, hasWon bool, winner *
 // startEpoch takes the node's role in s.record. holders had the session in the previous epoch.
 func (s *Session) startEpoch(start *wire.Checkpoint, formerOwner *owner, holders []wire.MemberID) {
 	formerRole := s.role
-	hadTurn := s.hasTurn()
+	hadTurn, tier := s.hasTurn(), s.getTier()
 	s.role = wire.RoleNone
 	s.owner = nil
 	s.follower = nil
@@ -121,7 +121,7 @@ func (s *Session) startEpoch(start *wire.Checkpoint, formerOwner *owner, holders
 		s.usedAt = s.node.Now.Monotonic // It may have missed a turn. The first Append has the exact time.
 	}
 	if hadTurn && role == wire.RoleBuddy && !s.log.IsRunning() { // the new owner may have that turn
-		s.keepCapacity(s.blocks.GetUsage().GrowthBytes)
+		s.keepCapacity(s.blocks.GetUsage().GrowthBytes, tier)
 	}
 }
 

@@ -17,15 +17,17 @@ import (
 // at once, and each resumption imports the turn's blocks.
 const resumeDelay = 250 * time.Millisecond
 
-// getTier returns that of the turn for which hasTurn holds.
+// getTier returns that of the turn for which hasTurn holds, or wire.TierDefault without one.
 func (s *Session) getTier() wire.Tier {
 	switch {
 	case s.owner != nil && s.owner.pending != nil:
 		return s.owner.pending.reserve.Tier
 	case s.follower != nil && s.follower.reservedUntil != 0:
 		return s.follower.reservedTier
+	case s.log.IsRunning():
+		return s.log.GetLastTurn().Tier
 	}
-	return s.log.GetLastTurn().Tier
+	return wire.TierDefault
 }
 
 // flexScheduler is the state of Services.ScheduleFlexTurns.

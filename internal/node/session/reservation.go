@@ -157,8 +157,8 @@ func (o *owner) startPendingTurn() {
 	o.queueReply(c, c.NewAcceptance(s.key, &s.log, s.log.GetLastTurn()))
 }
 
-func (s *Session) keepCapacity(growthBytes int64) {
-	s.follower.reservedBytes = growthBytes
+func (s *Session) keepCapacity(growthBytes int64, tier wire.Tier) {
+	s.follower.reservedBytes, s.follower.reservedTier = growthBytes, tier
 	s.follower.reservedUntil = s.node.Now.Running.Add(reservationDuration)
 }
 
@@ -173,8 +173,7 @@ func (s *Session) HandleReserve(from wire.MemberID, reserve *wire.Reserve) wire.
 	if s.findClaimingRecord() == nil {
 		growthBytes = reserve.LogBytes
 	}
-	s.follower.reservedTier = reserve.Tier
-	s.keepCapacity(min(max(growthBytes, 0), s.node.Settings.MemoryBytes))
+	s.keepCapacity(min(max(growthBytes, 0), s.node.Settings.MemoryBytes), reserve.Tier)
 	shortage := s.claimCapacity(wire.AdmissionTurn)
 	if shortage != "" {
 		s.follower.reservedUntil = 0

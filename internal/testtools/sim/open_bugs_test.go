@@ -37,6 +37,8 @@ func TestRareSeedsOfVariants(t *testing.T) {
 		func(seed uint64, _ time.Duration) Result { return RunHybrid(seed, nil) })
 	checkKnownSeeds(t, map[uint64]knownSeed{920001218: {}, 920002719: {}},
 		func(seed uint64, _ time.Duration) Result { return RunWithStore(seed, nil) })
+	checkKnownSeeds(t, map[uint64]knownSeed{940000902: {}},
+		func(seed uint64, _ time.Duration) Result { return RunWithQueue(seed, nil) })
 }
 
 // TestRareRolloutSeeds lists seeds of runRollout.
