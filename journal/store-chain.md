@@ -35,7 +35,21 @@ An erased turn keeps its event IDs, as empty tokens, because later IDs name posi
 
 ## Cost
 
-[The store's page](../docs/store.md#measurements) has the delays with 30 ms for each request.
+These are medians of 25 turns of four tokens, in three runs, on three nodes, a gateway and a coordinator that share three cores. The store was a directory, with 30 ms added to each request. The fake engine prefills 10,000 tokens a second.
+
+| Input | First token, later than without a store by | `done`, later by |
+|---|---|---|
+| 4 tokens | 32 to 34 ms | 28 to 40 ms |
+| 500 tokens | Under 1 ms | 32 to 37 ms |
+
+The write of a turn's start overlaps its prefill and its first tokens. If those are faster, or if a short prefill precedes a turn with stop strings or recurrent state, `done` waits for up to two requests.
+
+A session of 100,000 tokens and 200 turns, three times each:
+
+| It has left its nodes by | Reading a turn | Until its next turn is accepted |
+|---|---|---|
+| SIGKILL of all members | 139 to 160 ms | 292 to 296 ms |
+| Eviction | 80 to 140 ms | 215 to 284 ms |
 
 At first a turn generated only once its start was stored and its gateway had claimed it. After an input of 4 tokens, `done` then came 65 to 70 ms late, against a goal of 50. The turn now runs ahead of its claim, which gives 28 to 40 ms. It stops before its last token, because a committed `done` bills a turn whose client may yet get 503. Its tokens also wait until the claim is committed: without that, the simulator found a successor that erased a turn as unclaimed whose client had tokens. Turns with stop strings or snapshots do not run ahead, because their last token cannot be told in advance, or its snapshot would be lost.
 
