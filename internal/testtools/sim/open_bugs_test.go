@@ -35,7 +35,7 @@ func TestRareSeedsOfVariants(t *testing.T) {
 	t.Parallel()
 	checkKnownSeeds(t, map[uint64]knownSeed{920001705: {}, 921000262: {violation: "^no recovery "}},
 		func(seed uint64, _ time.Duration) Result { return RunHybrid(seed, nil) })
-	checkKnownSeeds(t, map[uint64]knownSeed{920001218: {}, 920002719: {}},
+	checkKnownSeeds(t, map[uint64]knownSeed{920001218: {}, 920002719: {}, 17768: {violation: "^planned move repairs "}},
 		func(seed uint64, _ time.Duration) Result { return RunWithStore(seed, nil) })
 	checkKnownSeeds(t, map[uint64]knownSeed{940000902: {}},
 		func(seed uint64, _ time.Duration) Result { return RunWithQueue(seed, nil) })
