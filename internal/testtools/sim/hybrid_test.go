@@ -3,6 +3,7 @@ package sim
 import (
 	"bytes"
 	"slices"
+	"strconv"
 	"testing"
 	"time"
 
@@ -22,9 +23,14 @@ const (
 // runHybridScript runs script on idle nodes with fast links, whose buddies permit a lag of about 300 tokens.
 func runHybridScript(t *testing.T, script func(w *world)) {
 	t.Helper()
+	runHybridScriptOnLink(t, 10, script)
+}
+
+func runHybridScriptOnLink(t *testing.T, linkGbps float64, script func(w *world)) {
+	t.Helper()
 	t.Parallel()
 	w := newSlowLinkWorld(0, 40)
-	w.config.LinkGbps, w.unreliableShare, w.workload.isStopped, w.isScripted = 10, 0, false, true
+	w.config.LinkGbps, w.unreliableShare, w.workload.isStopped, w.isScripted = linkGbps, 0, false, true
 	w.config.PauseLimit = restorelimit.TakeoverDuration + 50*time.Millisecond
 	w.useHybridLayout(hybridStateBlocks)
 	result := w.execute(func() {
@@ -71,6 +77,35 @@ func TestLateSnapshotStopsTokens(t *testing.T) {
 		requireRecomputed(w, "takeover", 1, w.highestLag)
 		w.runFor(time.Minute)
 	})
+}
+
+// A new standby can start with the snapshot of the turn's input, depending on where the chunks of its log end.
+// Once it is the buddy, that snapshot is beyond its lag, and complete only with all older blocks.
+func TestPromotedStandbyDropsOutdatedSnapshot(t *testing.T) {
+	const pollInterval = 400 * time.Millisecond
+	for promptTokens := 3600; promptTokens <= 4200; promptTokens += 150 {
+		t.Run(strconv.Itoa(promptTokens), func(t *testing.T) {
+			runHybridScriptOnLink(t, 0.3, func(w *world) {
+				w.mode = modeMultiple
+				input := bytes.Repeat([]byte("a"), promptTokens*wire.TokenSize)
+				call := w.startCall(wire.Request{Operation: wire.OperationCreate, Key: "key", Model: fake.Model, MaxTokens: 1000, Input: input})
+				for call.cursor < 400 {
+					w.runFor(time.Second)
+				}
+				for _, pollCount := range []int{1, 15} {
+					w.faults.count++
+					crashAndRestart(getOwnerNode(w))
+					for range pollCount {
+						cursor := call.cursor
+						if w.runFor(pollInterval); call.cursor == cursor {
+							w.failCheck("pause", "the stream has stayed at event %d for %v", cursor, pollInterval)
+						}
+					}
+				}
+				w.runFor(time.Minute)
+			})
+		})
+	}
 }
 
 func TestFirstTokenWaitsForSnapshot(t *testing.T) {

@@ -30,7 +30,7 @@ func (f *Follower) selectSnapshot() {
 		state.isRepairing = false
 	}
 	target = blocks.GetSnapshotTarget()
-	isPreempted := target == state.triedInput && isUrgent
+	isPreempted := isUrgent && (target == state.triedInput || f.isSnapshotOutdated(target))
 	if target != 0 && !isPreempted && (state.offers.Contains(target) || blocks.CountMissingSnapshotBlocks(target) == 0) {
 		return
 	}
@@ -45,11 +45,23 @@ func (f *Follower) isSnapshotUrgent() bool {
 	return f.assignment.Role == wire.RoleBuddy && f.log.IsRunning()
 }
 
+// isSnapshotOutdated reports whether a stream would stop for the copy of the snapshot at target, from which its
+// lag counts (rule 28). The node has then selected it in another role.
+func (f *Follower) isSnapshotOutdated(target int) bool {
+	isBeyondLag := f.services.Settings.CountTokens(target)+f.getLag() < len(f.log.GetTokens())
+	return f.log.IsStreaming() && (f.lacksOlderBlocks() || (isBeyondLag && target < f.snapshots.offers.GetLatest()))
+}
+
+// lacksOlderBlocks reports whether a repair has yet to copy blocks that precede the owner's latest snapshot.
+func (f *Follower) lacksOlderBlocks() bool {
+	return f.blocks.CountHeld() < min(f.baseBlocks, f.snapshots.offers.GetLatest())
+}
+
 // selectOffer returns the snapshot to copy, or 0. The older blocks go first, because it would be outdated after them.
 // So does the snapshot of the turn's input, without which the next turn might have to prefill the whole context.
 func (f *Follower) selectOffer(isUrgent bool) int {
 	state, latest := &f.snapshots, f.snapshots.offers.GetLatest()
-	if f.blocks.CountHeld() < min(f.baseBlocks, latest) {
+	if f.lacksOlderBlocks() {
 		return 0
 	}
 	input := state.offers.FindLatest(f.blocks.FindInputSnapshot())
