@@ -14,6 +14,7 @@ import (
 	"net/url"
 	"os"
 	"strings"
+	"time"
 
 	"github.com/go-json-experiment/json"
 	"github.com/go-json-experiment/json/jsontext"
@@ -27,6 +28,8 @@ const (
 	maxResponseSize = 256 << 20
 	maxErrorSize    = 1 << 16
 	maxIdleCount    = 256
+	// handshakeTimeout also ends the wait for a server without TLS, which reads a handshake as an incomplete request.
+	handshakeTimeout = 10 * time.Second
 )
 
 // ErrUnsupported marks a server that Tandem cannot use as it is configured.
@@ -100,7 +103,7 @@ func NewClient(config Config) (*Client, error) {
 	}
 	// OpenAI's clients are configured with the path /v1.
 	base.Path = strings.TrimSuffix(strings.TrimRight(base.Path, "/"), "/v1")
-	transport := &http.Transport{MaxIdleConnsPerHost: maxIdleCount, DisableCompression: true}
+	transport := &http.Transport{MaxIdleConnsPerHost: maxIdleCount, DisableCompression: true, TLSHandshakeTimeout: handshakeTimeout}
 	if config.AuthorityPath != "" {
 		certificates, err := os.ReadFile(config.AuthorityPath)
 		if err != nil {
