@@ -10,6 +10,7 @@ import (
 	"github.com/caldera-inference/tandem/engine/fake"
 	"github.com/caldera-inference/tandem/internal/node/nodeconfig"
 	"github.com/caldera-inference/tandem/internal/protocol/wire"
+	"github.com/caldera-inference/tandem/internal/testtools/knownissue"
 )
 
 const storedKey = "0/session-0"
@@ -102,6 +103,24 @@ func TestTurnWithoutStoredStartIsFree(t *testing.T) {
 			}
 			w.requestOutcome(request, wire.CodeOK, 6)
 		}
+	})
+}
+
+// Tokens that have run ahead of the claim stay in a turn that is cancelled as unclaimed, and so is free.
+func TestTokensOfTurnCancelledBeforeItsStoredStartAreBilled(t *testing.T) {
+	runStoreScript(t, nil, func(w *world) {
+		w.requestOutcome(newStoredCreate(storedKey, 1), wire.CodeOK, 2)
+		w.store.faults = []storeFault{{end: w.now + 7*time.Second, share: 1, isLost: true}}
+		request := wire.Request{Operation: wire.OperationTurn, Key: storedKey, After: 2, MaxTokens: 30}
+		w.requestOutcome(request, wire.CodeStoreUnavailable, 0)
+		w.runFor(15 * time.Second)
+		w.requestOutcome(wire.Request{Operation: wire.OperationCancel, Key: storedKey, After: 2}, wire.CodeOK, 0)
+		w.requestOutcome(request, wire.CodeOK, 2+29+1)
+		var violations []string
+		if len(w.listUsageRecords()) != 2 {
+			violations = append(violations, "29 delivered tokens are not billed")
+		}
+		knownissue.Issue{Violation: "are not billed$"}.CheckViolations(t, violations...)
 	})
 }
 
