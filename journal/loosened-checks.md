@@ -142,7 +142,10 @@ An independent model-run review read these changes, and those of the previous se
 | The nodes of `gatewaytest` have a suspect timeout of 1 s instead of 200 ms. | Kept. The fault and acceptance suites check the default. |
 | Waits for a condition take up to a minute instead of 10 to 30 s. Two tests wait 30 s instead of 3 s for an exit and a reset. | Kept. Without the feature those events never come. |
 | `TestExpiredTextLeavesTheStore` judges its first read only if that ended before the expiry. | Kept. It now also checks that the store had the text. |
-| `TestLinkIsSizedByTheEnginesRate` runs at an eighth of its rates. | Kept, with the same limit of 8 streams. |
+| `TestLinkIsSizedByTheEnginesRate` skips, instead of failing, if a stream runs below 80 tokens a second and none is refused. | Kept. It no longer notices a paced engine, but `TestOnlyATestEngineIsPaced` fails with that mutant. |
+| Two tests of cells wait until both gateways report a cell as ready. | Kept, with the same assertions. The cause of their one failure is inferred. |
+| `TestGoodputUnderOverload` uses seed 3 instead of 1. | Stricter: seed 1 still passes, but did so without the feature too. |
+| `TestRareSeedsOfVariants` expects seed 17768 to fail. | A newly found open bug, without a loss. |
 | `TestUnreadInputItemsAreCharged` has no write deadline, and `TestSampleShowsLastingBacklog` a fixed receive buffer. | Only their set-up changed. The latter's failure was not reproduced. |
 | `TestLossyRackKeepsPauses` requires seed 20367 to pass. | Stricter, but the seed's run has shifted, so that shows no fix. |
 | The `TestConfirmedTurnsSurvive*` tests repeat a 503, and count a repeated delete's 404 as confirmed. | Kept: they check durability. They no longer notice a needless 503. |
