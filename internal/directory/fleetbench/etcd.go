@@ -3,11 +3,13 @@ package main
 import (
 	"context"
 	"crypto/tls"
+	"errors"
 	"fmt"
 	"log/slog"
 	"os"
 	"path/filepath"
 	"strings"
+	"syscall"
 	"time"
 
 	"github.com/prometheus/procfs"
@@ -119,6 +121,18 @@ func (c *coordinatorProcess) restart() error {
 	process, err := cluster.StartProcess(c.command, c.logPath)
 	if err == nil {
 		c.process = process
+	}
+	return err
+}
+
+// starveUntilDone lets the process run for a third of the time, as a busy hypervisor does, until ctx ends.
+func (c *coordinatorProcess) starveUntilDone(ctx context.Context) (err error) {
+	const timeSlice = 8 * time.Millisecond
+	for err == nil && ctx.Err() == nil {
+		err = c.process.Signal(syscall.SIGSTOP)
+		time.Sleep(2 * timeSlice)
+		err = errors.Join(err, c.process.Signal(syscall.SIGCONT))
+		time.Sleep(timeSlice)
 	}
 	return err
 }

@@ -21,7 +21,7 @@ import (
 type options struct {
 	memberCount, recordCount, startRate, scatterWidth, rackNodeCount, repeatCount int
 	scenarios, coordinatorFlags                                                   string
-	isFailureSilent                                                               bool
+	isFailureSilent, isSurvivorStarved                                            bool
 	prepareTime                                                                   time.Duration
 	overloadClientCount                                                           int
 }
@@ -42,6 +42,7 @@ func main() {
 	flag.DurationVar(&o.prepareTime, "prepare-time", 20*time.Millisecond, "period over which the swaps of one failure are spread")
 	flag.IntVar(&o.overloadClientCount, "overload-clients", 50_000, "clients that create sessions at once in the overload scenario")
 	flag.BoolVar(&o.isFailureSilent, "silent", false, "nodes become silent instead of crashing, so each member first reads one record")
+	flag.BoolVar(&o.isSurvivorStarved, "starved", false, "after the loss of the leader, one of the other coordinators runs only a third of the time")
 	flag.IntVar(&o.repeatCount, "repeats", 3, "repetitions of each scenario")
 	flag.StringVar(&o.scenarios, "scenarios", allScenarios, "scenarios to run, in this order")
 	flag.StringVar(&o.coordinatorFlags, "coordinator-flags", "", "further flags of each coordinator, such as '--max-procs 2'")

@@ -84,10 +84,19 @@ func (b *benchmark) measureLeaderLoss(ctx context.Context, name string, signal s
 	if err != nil {
 		return nil, err
 	}
-	if err := b.measureBurst(name, b.rackNodeCount, func() error { return leader.process.Signal(signal) }); err != nil {
+	survivorIndex := (slices.Index(b.etcd.coordinators, leader) + 1) % coordinatorCount
+	burst, endBurst := context.WithCancel(ctx)
+	var starvation errgroup.Group
+	err = b.measureBurst(name, b.rackNodeCount, func() error {
+		if b.isSurvivorStarved {
+			starvation.Go(func() error { return b.etcd.coordinators[survivorIndex].starveUntilDone(burst) })
+		}
+		return leader.process.Signal(signal)
+	})
+	endBurst()
+	if err := errors.Join(err, starvation.Wait()); err != nil {
 		return nil, err
 	}
-	survivorIndex := (slices.Index(b.etcd.coordinators, leader) + 1) % coordinatorCount
 	status, err := b.etcd.client.Status(ctx, b.etcd.endpoints[survivorIndex])
 	if err != nil {
 		return nil, err
