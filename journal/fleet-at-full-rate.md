@@ -15,3 +15,4 @@ one clock. These questions need more:
 Each runs only when the one before has passed.
 
 5. **Zone again.** Its first run failed. Do even followers and batched TLS input end the suspicions after 600 ms, and the pauses over 3 s?
+6. **Zone a third time.** With larger rounds, and swaps that leave a slow coordinator, does a frozen rack with etcd's leader pause for under 3 s?

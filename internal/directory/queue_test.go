@@ -13,6 +13,7 @@ import (
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/metadata"
 
+	"github.com/caldera-inference/tandem/internal/directory/coordinator/coordinatortest"
 	"github.com/caldera-inference/tandem/internal/directory/priority"
 	"github.com/caldera-inference/tandem/internal/protocol/wire"
 )
@@ -70,7 +71,7 @@ func TestSwapWithoutAReadLeavesAFrozenEndpointWhileEtcdIsSlow(t *testing.T) {
 		start := time.Now()
 		client.slowUntil.Store(new(start.Add(slowPeriod)))
 		assertNoError(t, client.callOnce(wire.DirectoryRequest{Action: wire.DirectorySwap, Key: "t/s", Base: newRecord(1, 1), Urgent: true})[0].Err)
-		assertEqual(t, 2*hedgeDelay, time.Since(start))
+		assertEqual(t, hedgeDelay+urgentProbeDelay, time.Since(start))
 	})
 }
 
@@ -175,4 +176,41 @@ func TestQueuedWriteIsRepeatedOnlyAfterTheSlowDelay(t *testing.T) {
 		time.Sleep(2 * time.Millisecond)
 		assertEqual(t, 2, etcd.countBatches())
 	})
+}
+
+// laggingKV answers no write, and its reads slow down to below hedgeDelay at lagStart.
+type laggingKV struct {
+	delayedKV
+	lagStart time.Time
+}
+
+func (l *laggingKV) Range(ctx context.Context, _ *pb.RangeRequest, _ ...grpc.CallOption) (*pb.RangeResponse, error) {
+	if time.Now().After(l.lagStart) {
+		sleepFor(ctx, hedgeDelay/2)
+	}
+	return &pb.RangeResponse{}, ctx.Err()
+}
+
+func TestQueuedUrgentSwapLeavesAnEndpointThatBeginsToLag(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		client, start := openClient(t, "127.0.0.1:0", "127.0.0.1:0"), time.Now()
+		client.endpoints[0].KVClient = &laggingKV{delayedKV{latency: time.Hour}, start.Add(hedgeDelay * 3 / 2)}
+		client.endpoints[1].KVClient = &delayedKV{}
+		assertNoError(t, client.callOnce(wire.DirectoryRequest{Action: wire.DirectorySwap, Key: "t/s", Base: newRecord(1, 1), Urgent: true})[0].Err)
+		assertEqual(t, 2*hedgeDelay+urgentProbeDelay, time.Since(start))
+	})
+}
+
+func TestCoordinatorAcceptsAFullRoundOfSwaps(t *testing.T) {
+	const swapCount = 4096
+	client := openClient(t, coordinatortest.Start(t)...)
+	operations := make([]*pb.RequestOp, swapCount)
+	for index := range operations {
+		var err error
+		request := wire.DirectoryRequest{Action: wire.DirectorySwap, Key: fmt.Sprintf("%0*d", wire.MaxKeySize, index), Next: newRecord(1, 2)}
+		operations[index], _, err = client.buildOperation(&request)
+		assertNoError(t, err)
+	}
+	_, err := client.endpoints[0].Txn(t.Context(), &pb.TxnRequest{Success: operations})
+	assertNoError(t, err)
 }

@@ -11,6 +11,8 @@ import (
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
+
+	"github.com/caldera-inference/tandem/internal/directory/priority"
 )
 
 const (
@@ -31,6 +33,9 @@ const (
 	// swaps that follow a read which waited for an election send no probes.
 	slowHedgeDelay = requestTimeout
 	slowPeriod     = 2 * time.Second
+	// urgentProbeDelay replaces hedgeDelay in the probes of an urgent write that is overdue. A member
+	// that applies its log slowly still answers within hedgeDelay, because its writes wait outside that log.
+	urgentProbeDelay = hedgeDelay / 4
 	// retryDelay separates repeated failures.
 	retryDelay = 50 * time.Millisecond
 )
@@ -104,7 +109,8 @@ func sendHedged[Response any](ctx context.Context, client *Client, delay, timeou
 
 // sendWrite sends a request that enters the raft log. If an attempt fails or takes longer
 // than delay, the next one waits for a successful probe. A write that only waits in a
-// responsive endpoint's queue is repeated at growing intervals. Earlier attempts keep running.
+// responsive endpoint's queue is repeated at growing intervals. An urgent one meanwhile keeps probing
+// for a faster endpoint. Earlier attempts keep running.
 //
 // An attempt may be applied after sendWrite has returned, even without an error.
 func sendWrite[Response any](ctx context.Context, client *Client, delay time.Duration, send sendFunc[Response]) (*Response, error) {
@@ -112,8 +118,12 @@ func sendWrite[Response any](ctx context.Context, client *Client, delay time.Dur
 	defer cancel()
 	results, permits := make(chan attemptResult[Response]), make(chan struct{}, 1)
 	permits <- struct{}{}
+	probeDelay, probeInterval := hedgeDelay, writeTimeout
+	if priority.IsHigh(ctx) {
+		probeDelay, probeInterval = urgentProbeDelay, delay
+	}
 	probe := time.AfterFunc(writeTimeout, func() {
-		for client.probeEndpoints(ctx, hedgeDelay) != nil {
+		for client.probeEndpoints(ctx, probeDelay) != nil {
 			if !sleepFor(ctx, retryDelay) {
 				return
 			}
@@ -132,7 +142,7 @@ func sendWrite[Response any](ctx context.Context, client *Client, delay time.Dur
 			target := client.preferred.Load()
 			start := time.Now()
 			if target == pendingTarget && start.Before(repeatAt) {
-				probe.Reset(repeatAt.Sub(start))
+				probe.Reset(min(repeatAt.Sub(start), probeInterval))
 				continue
 			}
 			attemptCount++

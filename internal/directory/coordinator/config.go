@@ -176,6 +176,7 @@ func (c *Coordinator) newEtcdConfig(ctx context.Context) *embed.Config {
 	config.CompactionSleepInterval = compactionStepDelay
 	config.QuotaBackendBytes = quotaBytes
 	config.MaxTxnOps += uint(highPriorityRounds.operationCount)
+	config.MaxRequestBytes += uint(highPriorityRounds.operationCount * maxOperationBytes)
 	if !c.config.Logger.Enabled(ctx, slog.LevelDebug) {
 		// etcd formats each slow request even if the logger discards the message.
 		config.WarningUnaryRequestDuration = time.Hour

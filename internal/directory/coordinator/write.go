@@ -9,10 +9,14 @@ import (
 	"google.golang.org/grpc/status"
 
 	"github.com/caldera-inference/tandem/internal/directory/priority"
+	"github.com/caldera-inference/tandem/internal/protocol/wire"
 )
 
 // roundTimeout is how long a round whose proposal was lost delays the next.
 const roundTimeout = electionTimeoutMs * time.Millisecond
+
+// maxOperationBytes exceeds a swap, which has its key three times and two records.
+const maxOperationBytes = 4 * wire.MaxKeySize
 
 // roundPolicy shapes the rounds of one priority.
 type roundPolicy struct {
@@ -26,7 +30,8 @@ type roundPolicy struct {
 }
 
 var (
-	highPriorityRounds = roundPolicy{level: priority.High, operationCount: 1024}
+	// A commit takes up to 250 ms on a busy host, and a large rack has 20,000 swaps.
+	highPriorityRounds = roundPolicy{level: priority.High, operationCount: 4096}
 	lowPriorityRounds  = roundPolicy{level: priority.Low, operationCount: 128, pause: 3 * time.Millisecond}
 )
 

@@ -27,6 +27,12 @@ func WithLevel(ctx context.Context, level Level) context.Context {
 	return metadata.AppendToOutgoingContext(ctx, header, string(level))
 }
 
+// IsHigh reports whether WithLevel has marked ctx with High.
+func IsHigh(ctx context.Context) bool {
+	headers, _ := metadata.FromOutgoingContext(ctx)
+	return Level(cmp.Or(headers.Get(header)...)) == High
+}
+
 // GetLevel returns the level of the request that a server handles with ctx, or "".
 func GetLevel(ctx context.Context) Level {
 	return Level(cmp.Or(metadata.ValueFromIncomingContext(ctx, header)...))
