@@ -16,3 +16,4 @@ Each runs only when the one before has passed.
 
 5. **Zone again.** Its first run failed. Do even followers and batched TLS input end the suspicions after 600 ms, and the pauses over 3 s?
 6. **Zone a third time.** With larger rounds, and swaps that leave a slow coordinator, does a frozen rack with etcd's leader pause for under 3 s?
+7. **Three cells again,** with three nodes on four cores, because eight on five did not fit. Do forwarders and chat pass all six faults at the full rate?
