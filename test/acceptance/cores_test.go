@@ -46,6 +46,7 @@ var (
 	coreCount         = flag.Int("cores", runtime.NumCPU(), "number of cores that concurrent scenarios may keep busy")
 	getFreeMillicores = sync.OnceValue(func() *semaphore.Weighted { return semaphore.NewWeighted(int64(*coreCount) * 1000) })
 	startMutex        sync.Mutex
+	reservingTests    sync.Map
 	processStart      = time.Now()
 )
 
@@ -70,8 +71,12 @@ func computeReservedCores(meanCores int) float64 {
 	return float64(meanCores) * min(max(3*clockSpeed, 1), peakFactor)
 }
 
-// reserveCores waits until the cores of t's scenario are free, and keeps them until t ends.
+// reserveCores waits until the cores of t's scenario are free, and keeps them until t ends. A test's
+// further clusters share them, because it would otherwise hold them idle behind all waiting scenarios.
 func reserveCores(t *testing.T) {
+	if _, hasReserved := reservingTests.LoadOrStore(t, true); hasReserved {
+		return
+	}
 	startMutex.Lock()
 	count := int64(1000 * min(computeReservedCores(getScenarioCores(t.Name())), float64(*coreCount)))
 	err := getFreeMillicores().Acquire(t.Context(), count)
