@@ -50,9 +50,9 @@ type procedure struct {
 // the timeout that a session has in the store.
 func Route(ctx context.Context, environment Environment, request wire.Request) Result {
 	if request.KeyIsNew {
-		request.StoreSequence = 1 // The node need not look for other objects.
+		return createWithNewKey(ctx, environment, request)
 	}
-	if request.KeyIsNew || !request.Lifetime.IsStored() {
+	if !request.Lifetime.IsStored() {
 		return Result{Reply: environment.RouteToCell(ctx, request)}
 	}
 	p := &procedure{environment: environment, request: request}
@@ -60,6 +60,17 @@ func Route(ctx context.Context, environment Environment, request wire.Request) R
 		return p.repeatRounds(ctx, p.deleteSession)
 	}
 	return p.repeatRounds(ctx, p.routeRequest)
+}
+
+// createWithNewKey reads nothing from the store. Only an earlier attempt of request can have left objects under its
+// key. No client knows of that session, and the client's retry gets another key.
+func createWithNewKey(ctx context.Context, environment Environment, request wire.Request) Result {
+	request.StoreSequence = 1 // The node need not look for other objects.
+	reply := environment.RouteToCell(ctx, request)
+	if reply.Code == wire.CodeNameStored {
+		return newRefusal(wire.CodeSessionUnavailable, "the session ended before its node could reach the gateway")
+	}
+	return Result{Reply: reply}
 }
 
 func (p *procedure) repeatRounds(ctx context.Context, runRound func(context.Context) Result) Result {
