@@ -54,7 +54,7 @@ func (s *Session) Summarize() Summary {
 		}
 	}
 	if s.owner == nil {
-		summary.Repairing = s.role == wire.RoleBuddy && s.follower.GetBlockProgress().Missing > 0 && s.log.IsRunning()
+		summary.Repairing = s.role == wire.RoleBuddy && s.follower.GetBlockProgress().Missing > 0 && s.log.IsRunning() && !s.log.IsLogOnly()
 		return summary
 	}
 	// No gateway can connect to a follower that is not registered.

@@ -33,11 +33,11 @@ func TestRareSeeds(t *testing.T) {
 func TestRareSeedsOfVariants(t *testing.T) {
 	longtest.SkipUnlessEnabled(t)
 	t.Parallel()
-	checkKnownSeeds(t, map[uint64]knownSeed{920001705: {}, 921000262: {violation: "^no recovery "}},
+	checkKnownSeeds(t, map[uint64]knownSeed{920001705: {}, 921000262: {}},
 		func(seed uint64, _ time.Duration) Result { return RunHybrid(seed, nil) })
 	checkKnownSeeds(t, map[uint64]knownSeed{920001218: {}, 920002719: {}, 17768: {violation: "^planned move repairs "}},
 		func(seed uint64, _ time.Duration) Result { return RunWithStore(seed, nil) })
-	checkKnownSeeds(t, map[uint64]knownSeed{940000902: {}},
+	checkKnownSeeds(t, map[uint64]knownSeed{940000902: {}, 940004128: {}},
 		func(seed uint64, _ time.Duration) Result { return RunWithQueue(seed, nil) })
 }
 
