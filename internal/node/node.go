@@ -111,7 +111,6 @@ func New(config Config) (*Node, error) {
 	n.environment = newEnvironment(n)
 	n.host = host.New(config.Session, n.environment)
 	n.driver = driver.New(n.environment.flushHost, func(delay time.Duration) { n.host.RecordSchedulingDelay(delay) })
-	n.driver.Coalesce()
 	config.Registerer.MustRegister(statsCollector{n})
 	return n, nil
 }

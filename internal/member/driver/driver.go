@@ -35,7 +35,6 @@ type Driver struct {
 	startTime   time.Time
 	timer       *time.Timer
 	done        chan struct{}
-	flushed     chan struct{}
 	// waiterCount is the number of goroutines in Lock or Yield. Each will call
 	// Unlock, so a flush can be left to them.
 	waiterCount atomic.Int32
@@ -90,10 +89,6 @@ func (d *Driver) Unlock() {
 
 func (d *Driver) flushBatch(now clock.Monotonic) {
 	d.batchStart = 0
-	select {
-	case d.flushed <- struct{}{}:
-	default:
-	}
 	// A later deadline leaves the timer alone: an early flush is harmless.
 	if next := d.flush(now); next < d.deadline {
 		d.deadline = next
