@@ -73,3 +73,8 @@ it. Terminating TLS in a proxy avoids the cost on the gateway.
 In the first run, receiving and routing frames took 10% of the gateway's CPU, or 1.3 µs for each
 token, most of it under the router's lock. At 600,000 tokens a second that is 0.8 of one core
 (computed), so that lock is the next limit of a single gateway.
+
+## Slow streams
+
+A stream that is silent for 250 ms gets a goroutine that waits for a disconnect. Each token ended it, so a slow model started one for each token.
+It now ends only after 2 s without such a silence. The gain was not timed.

@@ -93,3 +93,62 @@ The gateway can lose at most 4 µs while each step is one write. Even that would
 would have to cost a third of what they do, and less than the Valkey baseline's own nodes, which only generate, store and
 send the blocks (13.6 and 5.0 µs). So 2 is out of reach with three copies of each block. On Fast, the nodes' 4 µs above
 Valkey's are the next thing to profile.
+
+## A second round
+
+**The goal is still missed: the ratios are 1.2 and 1.0.** This profile of a node is from 8 nodes with 1,000 streams, TLS and 256-byte
+blocks, on four busy cores, where the nodes took 37 µs a token:
+
+| Share | Work |
+|---|---|
+| About 30% | Waiting for memory: the first access to a session, its role, its log's ends and its checkpoints |
+| 22% | System calls and wake-ups |
+| 6% | The reconcile of each running turn, every 250 ms |
+| 5% | The fake engine |
+| 2% | Allocations. The garbage collector took 0.1%. |
+
+### Kept: prefetching a batch, level by level
+
+A message needs about a dozen loads, each of which waits for the previous one's pointer. The node now reads the UIDs from a
+frame, or from a step's outputs, before it handles them. It then makes four passes over those sessions, each of which prefetches what
+the last has made reachable. [Earlier attempts](cpu-per-token.md#cache-misses) guessed a peer's sessions and loaded single fields.
+
+| Nodes' µs a token | Before | After |
+|---|---|---|
+| 5 nodes, 600 streams, TLS, 256-byte blocks; both at once on four busy cores | 26.6, 27.6, 28.3 | 22.8, 23.1, 23.8 |
+| 32 nodes, 4,600 streams, otherwise the same; in turn on 32 idle cores | 35.9, 41.9, 30.5 | 41.1, 32.0, 32.4 |
+| The same over the generator's, which follows the host's speed | 2.06, 2.37, 2.09 | 2.25, 1.96, 1.95 |
+| 4 nodes, 520 streams, 64 KiB blocks; idle cores | 71.2, 31.9, 25.7 | 32.3, 23.5, 24.4 |
+
+So it gains 15% where processes evict each other's data. On idle cores it gains about 5%, which is within the noise. The price is a loop of
+assembly for each architecture, and a list of fields that can go stale without any test failing. The prefetches themselves are now 11% of the
+profile, because a session has 1.9 KB and its owner 1.2 KB. The gateway was left alone: its misses are about 2 µs, and lie behind locks and interfaces.
+
+### Rejected: sleeping between batches
+
+A node with one processor slept for 2 or 5 ms after each flush, so that the frames of that time shared a wake-up. It is the commit "Try sleeping
+between a node's batches of input", which the next one removes.
+
+| Three alternating runs | Unchanged | 2 ms | 5 ms |
+|---|---|---|---|
+| Nodes' µs a token, on those 32 nodes | 37.8, 32.4, 32.8 | 37.1, 29.5, 33.6 | 30.7, 24.6, 29.9 |
+| Protection delay at p50, at most, ms | 1.5 | 5 | 10 |
+| Two copies after a crash on Fast, s | 2.1, 1.8, 2.2 | | 4.0, 3.5, 4.9 |
+| Pause after a crash of owner and buddy on Fast, ms | 433, 440, 574 | | 967, 746, 1,082 |
+
+5 ms saves about 15% of the nodes' time, but every copy and failover consists of round trips, and those took twice as long.
+
+Collapsing the Go heap into huge pages was inconclusive again: 22.3 and 40.1 µs against 24.4 and 22.6.
+
+### Against Valkey
+
+The three rounds are of 662c51a3 with `--duration 4s`, on an idle guest whose host was busy in the first.
+
+| µs a token | Tandem | Valkey | Valkey, huge pages | Streams a core, over the cheaper |
+|---|---|---|---|---|
+| 40 tokens/s | 46.3, 35.7, 37.1 | 44.1, 48.6, 43.4 | 81.1, 49.4, 49.2 | 0.95, 1.36, 1.17 |
+| Fast | 15.6, 13.4, 15.9 | 16.2, 19.3, 17.7 | 17.4, 15.3, 15.2 | 1.04, 1.14, 0.96 |
+
+For 1.6 at 40 tokens a second, the nodes would have to fall from 24 µs to 15, and [their roofline](wake-ups.md#roofline) without any logic is 10.7. What
+remains is the followers' work for each token. A follower could acknowledge from a compact table and apply several steps at once, but that would
+redesign the core, and was not tried.

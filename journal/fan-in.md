@@ -129,3 +129,26 @@ took 105, 122 and 111 millicores against 115, 96 and 125.
 cores of a busy machine. All 477,000 tokens were right through the layout's six faults, no session left a healthy node, and
 the longest pause was 968 ms. It missed two goals, probably for lack of CPU: a crash added 356 ms, and a first token in the
 ramp took up to 5.8 s.
+
+## Fewer requests for each cell
+
+Counted from the code, a gateway sent each cell's etcd 10.5 requests a second: 3.3 probes of the quorum, 1.2 for its registration, and three for
+each of two watches. With 80 cells it now sends 5.7.
+
+- **The watches share their check for a lagging coordinator,** which saves two.
+- **Each healthy cell adds 25 ms to the interval of the probes,** from 300 ms to 2 s. A cell gets a smaller share of the creates too, so an outage
+  delays as many of a gateway's as before, but each for longer.
+
+Letting a forwarder report its cell's quorum was rejected on paper. A gateway would still have to confirm a bad report, which takes over a second
+too, and to notice its own partition from that etcd. The pings to a stream's followers stay, because they keep the route along which a successor fences the gateway.
+
+These are three alternating runs of `tandem bench --nodes 240 --cells 80 --racks 3 --gateways 6 --streams 240 --block-size 256` on 32 vCPUs. The changes were not timed separately.
+
+| Cores | Before | After |
+|---|---|---|
+| etcd | 6.4, 5.8, 5.5 | 4.2, 3.7, 4.4 |
+| Gateways | 4.3, 2.4, 3.4 | 3.0, 2.2, 3.2 |
+| Nodes, which should not change | 7.9, 8.8, 7.7 | 6.7, 6.2, 7.1 |
+
+The host was busier in all runs before the change, so etcd's gain is nearer 15% than 30%. **The slices were not run again,** and 1.46 remains the last
+measured ratio for 10,000 nodes. Halving etcd's growth would make it about 1.4 (computed).

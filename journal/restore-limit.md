@@ -65,7 +65,7 @@ Measured with the fake engine on 32 virtual cores, as the longest pause in ms of
 | Drain | 177, 510 | | 58 |
 | Process group | | | 50 |
 
-One crash missed the goal of 1.5 s, and its cause is unknown. In that run, the first tokens also took up to 17 s instead of 6, and the virtual machine waited for its host three to eight times as long. The rule permits about 0.75 s of prefill there. Two interrupted runs counted failovers from healthy nodes (3 and 591). They may be those of the fault that was in progress, which was not checked.
+One crash missed the goal of 1.5 s, and its cause is unknown. In that run, the first tokens also took up to 17 s instead of 6, and the virtual machine waited for its host three to eight times as long. The rule permits about 0.75 s of prefill there. Two interrupted runs counted failovers from healthy nodes (3 and 591). They may be those of the fault that was in progress, which was not checked. [Later runs](fast-and-hybrid.md) reproduced such a count.
 
 ## Log protection
 
