@@ -2,6 +2,9 @@ package node
 
 import (
 	"cmp"
+	"slices"
+	"strings"
+
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
@@ -137,6 +140,8 @@ func (m *eventMetrics) observeEvent(event *telemetry.Event) {
 	}
 }
 
+var modelDescription = prometheus.NewDesc("tandem_node_model_info", "1 for each model that the node serves.", []string{"model"}, nil)
+
 // statsCollector reads a node's state when it is scraped, so the token path
 // updates no metric.
 type statsCollector struct{ node *Node }
@@ -217,6 +222,9 @@ func (c statsCollector) Collect(metrics chan<- prometheus.Metric) {
 	}
 	labels := prometheus.Labels{"cell": config.Self.Cell.String(), "rack": config.Self.Rack}
 	metrics <- prometheus.MustNewConstMetric(prometheus.NewDesc("tandem_node_info", "1, with the node's cell and rack.", nil, labels), gauge, 1)
+	for _, model := range slices.Compact(slices.Sorted(slices.Values(config.Engine.Models))) {
+		metrics <- prometheus.MustNewConstMetric(modelDescription, gauge, 1, strings.ToValidUTF8(model, "\uFFFD"))
+	}
 	metrics <- newDelayMetric(&stats.ProtectionDelay)
 	var peerNames []string
 	c.node.driver.View(func() { peerNames = c.node.host.ListPeerNames() })

@@ -109,10 +109,11 @@ func printCells(table io.Writer, snapshot *overview.Snapshot) {
 }
 
 func printNodes(table io.Writer, view clusterView) {
-	fmt.Fprintln(table, "NODE\tRACK\tSTATE\t"+loadHeadings)
+	fmt.Fprintln(table, "NODE\tRACK\tSTATE\t"+loadHeadings+"\tMODELS")
 	nodes := view.selectMembers(view.Nodes)
 	for _, node := range nodes {
-		fmt.Fprintf(table, "%s\t%s\t%s\t%s\n", view.formatName(node), cmp.Or(node.Rack, "-"), node.State, formatLoadColumns(node.Load))
+		fmt.Fprintf(table, "%s\t%s\t%s\t%s\t%s\n", view.formatName(node), cmp.Or(node.Rack, "-"), node.State, formatLoadColumns(node.Load),
+			cmp.Or(strings.Join(node.Models, ","), "-"))
 	}
 	printOmittedCount(table, len(view.Nodes)-len(nodes))
 	if len(view.Cells) == 1 {

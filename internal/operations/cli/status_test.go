@@ -6,6 +6,7 @@ import (
 	"os"
 	"path/filepath"
 	"regexp"
+	"strings"
 	"syscall"
 	"testing"
 
@@ -94,4 +95,14 @@ func requireHTTPStatus(t *testing.T, url string, header http.Header, expected in
 	if response.StatusCode != expected {
 		t.Errorf("GET %s with headers %v: status is %d, expected %d", url, header, response.StatusCode, expected)
 	}
+}
+
+func TestStatusAndMetricsNameEachNodesModels(t *testing.T) {
+	t.Parallel()
+	directory := t.TempDir()
+	_, local := launchCluster(t, directory, "--nodes=2")
+	requireContains(t, fetchMetrics(t, local.Nodes[0]), `tandem_node_model_info{model="fake"} 1`, `tandem_node_model_info{model="fake-random"} 1`)
+	waitUntil(t, "both nodes' rows name their models", func() bool {
+		return strings.Count(runTandem(t, 0, "status", "--dir", directory), "  fake,fake-") == 2
+	})
 }
