@@ -79,6 +79,25 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} would have less than 2% of its stream slots free after a takeover."
 
+      # For autoscaling. Only a queue that has lasted for a minute counts.
+      - record: model:queued:count
+        expr: min_over_time(sum by (model) (tandem_gateway_queue_depth)[1m:15s])
+
+      - record: model:streams:count
+        expr: sum by (model) (tandem_node_model_info * on (instance) group_left () tandem_node_sessions_generating)
+
+      # A queue shows that the headroom is not usable, as when memory runs out first.
+      - record: model:headroom:count
+        expr: |
+          sum by (model) (tandem_node_model_info * on (instance) group_left () (clamp_min(tandem_node_headroom_streams, 0) * (1 - tandem_node_draining)))
+            * (model:queued:count == bool 0)
+
+      # The nodes that the running and queued turns would fill. Those that still load their model export nothing.
+      - record: model:nodes:required
+        expr: |
+          sum by (model) (tandem_node_model_info * on (instance) group_left () (1 - tandem_node_draining))
+            * (model:streams:count + model:queued:count) / clamp_min(model:streams:count + model:headroom:count, 1)
+
       - alert: TandemRefusals
         expr: sum by (code) (rate(tandem_gateway_refusals_total{code=~"no_capacity|directory_unavailable"}[2m])) > 0
         for: 5m

@@ -255,3 +255,24 @@ tests:
         exp_alerts:
           - exp_labels: {severity: warning}
             exp_annotations: {summary: "No sweep of the store has ended for a day, so expired text stays in it."}
+
+  - name: required nodes when idle, half full, with a short queue, with a lasting queue despite headroom, and with a draining node
+    interval: 1m
+    input_series:
+      - {series: 'tandem_node_model_info{instance="a", model="m"}', values: 1x25}
+      - {series: 'tandem_node_model_info{instance="b", model="m"}', values: 1x25}
+      - {series: 'tandem_node_sessions_generating{instance="a"}', values: 0x4 10x20}
+      - {series: 'tandem_node_sessions_generating{instance="b"}', values: 0x4 10x14 0x5}
+      - {series: 'tandem_node_headroom_streams{instance="a"}', values: 20x4 10x20}
+      - {series: 'tandem_node_headroom_streams{instance="b"}', values: 20x4 10x20}
+      - {series: 'tandem_node_draining{instance="a"}', values: 0x25}
+      - {series: 'tandem_node_draining{instance="b"}', values: 0x19 1x5}
+      - {series: 'tandem_gateway_queue_depth{model="m", tier="default"}', values: 0x9 30x9 0x5}
+      - {series: 'tandem_gateway_queue_depth{model="m", tier="flex"}', values: 0x9 10x9 0x5}
+      - {series: 'tandem_gateway_queue_depth{model="other", tier="flex"}', values: 99x25}
+    promql_expr_test:
+      - {expr: 'sum(model:nodes:required)', eval_time: 3m, exp_samples: [{value: 0}]}
+      - {expr: 'sum(model:nodes:required)', eval_time: 8m, exp_samples: [{value: 1}]}
+      - {expr: 'sum(model:nodes:required)', eval_time: 10m, exp_samples: [{value: 1}]}
+      - {expr: 'sum(model:nodes:required)', eval_time: 15m, exp_samples: [{value: 6}]}
+      - {expr: 'sum(model:nodes:required)', eval_time: 24m, exp_samples: [{value: 0.5}]}
