@@ -17,7 +17,7 @@ var scenarioCores = map[string]int{
 	"TestAgents": 2, "TestBodyEncodings": 2, "TestCacheCausesNoRefusal": 3, "TestCellChanges": 2, "TestCellChangesWithStaleGateway": 2,
 	"TestCellWithoutQuorum": 2, "TestCompetingTenants": 2, "TestConflictingRequests": 3, "TestDisconnects": 2, "TestEviction": 2,
 	"TestForwarderFaults": 2, "TestForwardingBesideRelease": 2,
-	"TestIdempotencyKeys": 2, "TestIdleSessionsSurviveSimultaneousCrashes": 2, "TestLargeLogs": 2, "TestLateRequests": 4,
+	"TestIdempotencyKeys": 2, "TestIdleSessionsSurviveSimultaneousCrashes": 2, "TestLargeLogs": 3, "TestLateRequests": 4,
 	"TestOverlappingFaults": 2, "TestPartitions": 2, "TestRepeatedRackLosses": 2, "TestResponseChains": 3,
 	"TestRollingRestartWithFullMemory": 2, "TestRollingUpgrade": 2, "TestSharedContexts": 3, "TestSingleFaults": 2,
 	"TestStarvedNodesLoseNoSession": 2, "TestStandbyLifecycle/many_idle_sessions": 2, "TestStorms": 3, "TestTwoCrashesAmongIdleSessions": 3,
@@ -36,8 +36,9 @@ var scenarioCores = map[string]int{
 }
 
 const (
-	// peakFactor times its mean is what a listed scenario needs at its ramp and its faults.
-	peakFactor = 1.5
+	// From minHeavyCores, rounding up leaves too little slack. Such a scenario needs peakFactor times its mean at its ramp and its faults.
+	minHeavyCores = 3
+	peakFactor    = 1.5
 	// startInterval separates the starts of clusters, which keep several cores busy.
 	startInterval = 250 * time.Millisecond
 )
@@ -63,8 +64,8 @@ func getScenarioCores(testName string) int {
 // computeReservedCores adds the slack for peaks to meanCores. While .ci/run slows the monotonic clock to
 // a third, each of its seconds already has that slack, and the run has no time for more.
 func computeReservedCores(meanCores int) float64 {
-	if meanCores == 1 {
-		return 1
+	if meanCores < minHeavyCores {
+		return float64(meanCores)
 	}
 	now := time.Now()
 	clockSpeed := now.Sub(processStart).Seconds() / now.Round(0).Sub(processStart).Abs().Seconds()
