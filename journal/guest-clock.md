@@ -33,8 +33,11 @@ All figures are measured with an emulator, not on a host with real steal. It spi
 |---|---|---|---|
 | The known issues' and fixed bugs' scripts | 52% | 594 of 835 s | Pass |
 | Eight acceptance tests, two of the fault suite and two with namespaces, most of which had failed in CI | 52-57% | 67-72% | Pass, after the first fix below |
+| The check `vllm` | 43% | 732 of 1,261 s | Pass |
 | `TestSingleFaults` with a binary that delays each swap by 3 s | 57% | 72% | Fails with gaps of up to 6 s, as it must. Without that delay, the longest was 144 ms. |
 | All packages, the fault suite, the acceptance tests but `TestConfigurations` and `TestLargeLogs`, and the checks `upgrade`, `agents`, `sdk`, `store` and `deploy` | Only reported | 61% | Pass, but for the other two below |
+
+Without the emulator, in a run with at most 1% of steal, the clock omitted 8 of 381 s in one check, 3 of 1,749 s in another, and under 1 s in the rest.
 
 Three tests mixed clocks:
 
@@ -44,5 +47,5 @@ Three tests mixed clocks:
 
 ## Limits
 
-- At over 55% of steal for a whole run, the clock is at its bound, and the run takes about 85 minutes (computed). Stalls then reach the tests again.
+- At over 55% of steal for a whole run, the clock is at its bound, and the run takes 85 to 95 minutes (computed), so it can exceed CI's 90. Stalls then reach the tests again.
 - A core that is merely slower, as beside a busy hyperthread, shows no steal. The [reservations](ci-time.md#slack-for-peaks) have to cover that.

@@ -124,7 +124,8 @@ These were not reviewed when they changed. They are weaker than before:
 | A script's outer timeout is 1,200 s instead of 300 s. | It is on the kernel's clock, and only ends a hang. |
 | `crash_before_standby_has_log` waits 120 s for a drain, instead of 30 s. | That is its set-up, and no promise limits a drain. It exceeded 30 s once on shared cores. |
 | `TestAllReplicasLost/kill` has an `--idle-timeout` of 32 s instead of 8 s. | The record must still expire within 4 s more, and now also not earlier. |
-| Heavy acceptance scenarios reserve 1.5 times their mean cores, and start 250 ms apart. | Fewer failures that need contention will show. Limits and workloads are unchanged. |
+| Acceptance scenarios of three or more cores reserve 1.5 times that, and all start 250 ms apart. `TestLargeLogs` counts three instead of two, and `TestResponseChains` reserves once instead of twice. | Fewer failures that need contention will show. Limits and workloads are unchanged. |
+| A Go test's timeout is 45 minutes on 32 cores, instead of 28. | It only ends a hang. |
 | The fault suite takes its stalls from `hoststall`. | The same 60 ms. A stall that still lasts now counts too. |
 
 ## With the queue and the new overload rule
