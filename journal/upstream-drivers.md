@@ -4,7 +4,8 @@
 
 A turn must continue on another server from its tokens, with the server's own template, parsers and
 grammars. In the sources of vLLM 0.36.0 and SGLang 1.0.2, no endpoint takes a turn's earlier output.
-Passed as prompt, it is invisible to the grammar, to two penalties and to the streaming parsers.
+Passed as prompt, it is invisible to the grammar, to two penalties and to the streaming parsers. The rejected
+options follow from those sources, and were not run unless they have a figure.
 
 ## Grammars
 
