@@ -30,6 +30,7 @@ Both of the first two options were prototyped with a mock node.
 
 - **The fair share could starve every prefill of a hybrid model** (from the source). vLLM rounds a prefill's part down to whole blocks, so the share now has a block at least.
 - **vLLM's data-parallel coordinator outlived a crash** of the first process. A shell that waits on a pipe now ends the process group.
+- **A slow step looked like a lost object.** The check for a repair relied on a second of silence, so on two ranks and a busy host it restarted a sequence whose export was still in flight. The scheduler now reports when a paused request has no step or export in flight, and the check waits for that. With the second reduced to 10 ms, `test_cached_prompt_is_exported` fails without the report and passes with it.
 - **Token 0 appeared after some restores**, which looked like a race of asynchronous scheduling. The mock node had written beyond the size of its block memory. The worker now checks the offsets.
 - **A zeroed attention group did not change the MTP model's tokens.** Attention over hundreds of random values is nearly zero, so the tiny models amplify it.
 - **A tiny model did not shorten `check-engine`**: 436 s for Gemma 3 with LoRA, which passed, against 280 s for SmolLM2. Forking vLLM's processes in the tests did shorten a start, from 38 to 20 s.
