@@ -51,6 +51,7 @@ Start with [pairing.md](pairing.md), [fencing.md](fencing.md), [core-redesign.md
 
 ## Placement, admission and caching
 
+- [Even followers on few racks](even-followers.md)
 - [A queue instead of refusals](queue.md)
 - [Pausing flex turns](pausing-flex.md)
 - [A failover needs only the log's memory](log-memory.md)
@@ -140,6 +141,7 @@ Start with [pairing.md](pairing.md), [fencing.md](fencing.md), [core-redesign.md
 
 ## Operations
 
+- [One Helm chart for Kubernetes](helm-chart.md)
 - [Restarting a gateway](gateway-restart.md)
 - [Deployment files under real systemd, and with cells](deployment.md)
 - [Members with another protocol](protocol-versions.md)
@@ -151,6 +153,7 @@ Start with [pairing.md](pairing.md), [fencing.md](fencing.md), [core-redesign.md
 
 ## Tests
 
+- [An independent check of the queue and the store](check-queue-and-store.md)
 - [A clock without the hypervisor's steal](guest-clock.md)
 - [The time of CI](ci-time.md)
 - [The deterministic simulator](simulator.md)
@@ -171,6 +174,7 @@ Start with [pairing.md](pairing.md), [fencing.md](fencing.md), [core-redesign.md
 
 ## Benchmarks
 
+- [Fast and Hybrid at full size](fast-and-hybrid.md)
 - [The fleet at the full rate](fleet-at-full-rate.md)
 - [Recovery on one machine, a cell, a zone and the fleet](recovery-on-separate-machines.md)
 - [Measuring a whole recovery](measuring-recovery.md)
