@@ -62,7 +62,7 @@ A run without steal, but beside compilers and simulations at idle priority, fail
 | Change | Effect |
 |---|---|
 | A scenario with a mean above one core reserves 1.5 times that | Too much. On 14 cores, which were 41% busy, no scenario failed, but 11 tests had not ended at the timeout of 29 minutes. The estimate had been 1,350 s on 17. |
-| That factor only from a mean of three cores, and for `TestLargeLogs` | Chosen, with 18 cores for the acceptance tests. On a slow guest clock the factor falls to 1. |
+| That factor only from a mean of three cores, and for `TestLargeLogs` | Chosen, with 18 of 32 cores for the acceptance tests. On 15 they passed in 1,086 s, without a stall as an excuse. On a slow guest clock the factor falls to 1. |
 | A test with two clusters reserves once | `TestResponseChains` had held a third of the cores idle for 21 minutes, while its second cluster waited behind all other scenarios. |
 | Clusters start 250 ms apart | Seventeen had started at once. Not measured alone. |
 | The samples of the run queues keep their files open | Opening them was 31% of the test process's CPU time. |
