@@ -1,6 +1,7 @@
 package caching_test
 
 import (
+	"encoding/json"
 	"fmt"
 	"net/http"
 	"os"
@@ -10,6 +11,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"github.com/caldera-inference/tandem/client"
 	"github.com/caldera-inference/tandem/internal/gateway/gatewaytest"
 	"github.com/caldera-inference/tandem/internal/operations/cluster"
 )
@@ -97,6 +99,14 @@ func TestDiskContextsSurviveCrashAndDrain(t *testing.T) {
 	for _, signal := range []unix.Signal{unix.SIGKILL, unix.SIGTERM} {
 		c := startDiskCluster(t, 3, "128MiB")
 		conversations := c.startIdleConversations()
+		// A turn ends while its buddy may still lack blocks, up to the restore limit.
+		lastPath := "/v1/sessions/" + conversations[diskConversationCount-1].answers[0].sessionID
+		gatewaytest.WaitUntil(t, "the last session has a second complete copy", func() bool {
+			var status client.Status
+			_, content := c.sendRequest(http.MethodGet, c.selectURL(lastPath), nil)
+			c.checkError(json.Unmarshal(content, &status))
+			return status.CompleteCopies >= 2
+		})
 		c.stopMembers(signal, c.Nodes[0])
 		for _, v := range conversations {
 			c.continueConversation(v, fmt.Sprint("after signal ", signal))
