@@ -161,6 +161,7 @@ A run with 2 to 3% of steal failed three tests that had passed on the same code.
 
 | Change | Reason |
 |---|---|
-| `TestOverload/link` logs a session without a standby as an expected failure, after 14 of its 15 s. | An open bug. In the trace, a spare had the whole log but was never proposed. After 3 s a move began, whose learner copied blocks more slowly than the turn made them. Why the spare did not join first is not established. |
-| The fault suite measures a stall on the wall clock again. | The guest clock cuts each stall to about 45 ms, so the excuse for one of 60 ms could never apply. `TestSlowNode` failed on a silence of 129 ms, in a scenario with such a cut stall. That the two coincided is not established. |
+| `TestOverload/link` logs a session without a standby as an expected failure, after 14 of its 15 s. | An open bug. In the trace, a spare had the whole log but was never proposed. After 3 s a move began, whose learner copied blocks more slowly than the turn made them. Why the spare did not join first is not established. That scenario no longer notices any cause of a missing standby, nor a fix, and no test reproduces the bug reliably. |
 | `TestDiskContextsSurviveCrashAndDrain` waits for the last session's second copy before the crash. | It allows the loss of two blocks, but a buddy may lag by the restore limit. It had lost three. The cause is inferred. |
+
+`TestSlowNode` failed on a silence of 129 ms, and is unchanged. Measuring stalls on the wall clock would have let the suite excuse such a failover again. An independent model-run review rejected that, because the members had seen at most 46 ms of any stall.

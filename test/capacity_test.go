@@ -65,7 +65,7 @@ func TestOverload(t *testing.T) {
 			runSuites(t, config, func(suite *harness.Suite) {
 				suite.Run("rack_killed", func(s *harness.Scenario) {
 					if name == "link" {
-						// In some runs, a move that cannot catch up keeps a standby from joining. See docs/known-issues.md.
+						// In some runs, a session gets no standby. See docs/known-issues.md.
 						s.IsKnownIssue = func(status client.Status) bool {
 							return status.Protection == client.ProtectionRepairing && status.Standby == "" && status.CompleteCopies >= 2
 						}

@@ -99,13 +99,13 @@ func TestDiskContextsSurviveCrashAndDrain(t *testing.T) {
 	for _, signal := range []unix.Signal{unix.SIGKILL, unix.SIGTERM} {
 		c := startDiskCluster(t, 3, "128MiB")
 		conversations := c.startIdleConversations()
-		// A turn ends while its buddy may still lack blocks, up to the restore limit.
+		// A turn ends while its buddy may still lack blocks, up to the restore limit. Only a drain must copy those.
 		lastPath := "/v1/sessions/" + conversations[diskConversationCount-1].answers[0].sessionID
 		gatewaytest.WaitUntil(t, "the last session has a second complete copy", func() bool {
 			var status client.Status
 			_, content := c.sendRequest(http.MethodGet, c.selectURL(lastPath), nil)
 			c.checkError(json.Unmarshal(content, &status))
-			return status.CompleteCopies >= 2
+			return signal == unix.SIGTERM || status.CompleteCopies >= 2
 		})
 		c.stopMembers(signal, c.Nodes[0])
 		for _, v := range conversations {

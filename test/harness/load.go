@@ -160,11 +160,11 @@ func (s *Scenario) EndSessions() {
 	sessions := s.listSessions()
 	var group errgroup.Group
 	group.SetLimit(64)
-	knownIssueTime := time.Now().Add(waitTimeout - time.Second)
 	for _, session := range sessions {
 		if session.Turn.eventCount.Load() == 0 {
 			s.WaitForEvents(1, session.Turn)
 		}
+		knownIssueTime := time.Now().Add(waitTimeout - time.Second)
 		status := session.WaitForStatus(func(status client.Status) bool {
 			if s.IsKnownIssue != nil && time.Now().After(knownIssueTime) && s.IsKnownIssue(status) {
 				s.T.Logf("expected failure: the status is still %+v", status)

@@ -19,10 +19,9 @@ func followsStall(failoverTime time.Time) bool {
 }
 
 // findLongestStall returns the duration of the longest stall that overlaps start to end, or 0.
-// It reads the wall clock, because the guest clock shortens every stall to less than minStallDuration.
 func findLongestStall(start, end time.Time) (longest time.Duration) {
 	for _, stall := range hoststall.List(start, end) {
-		longest = max(longest, stall.End.Round(0).Sub(stall.Start.Round(0)))
+		longest = max(longest, stall.End.Sub(stall.Start))
 	}
 	return longest
 }
