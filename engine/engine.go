@@ -87,6 +87,8 @@ type Info struct {
 	// LimitedOptions names the options of a request that the engine does not apply, such as "cache_salt", or
 	// with the suffix ".failover" those that start again after a failover. Clients that set one are told so.
 	LimitedOptions []string
+	// Features has the optional Parameters that the engine applies.
+	Features Features
 	// NeedsPacing marks a test engine whose tokens take no time. The node paces only such an
 	// engine, at its --token-rate.
 	NeedsPacing bool
@@ -295,7 +297,10 @@ type Event struct {
 	// Deltas is the token's other output. Reasoning precedes Text, and tool calls
 	// follow it.
 	Deltas []Delta
-	Finish Finish
+	// Logprobs is set if Parameters.Logprobs is. It has Token, and then at most that many of the likeliest
+	// tokens in descending order, which may include Token again.
+	Logprobs []Logprob
+	Finish   Finish
 	// State is what a restore needs besides tokens and blocks, if anything.
 	State []byte
 	// PrefilledTokens, unless 0, is the number of prompt tokens that an engine with Info.IsLogOnly has

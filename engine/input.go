@@ -117,6 +117,19 @@ type Parameters struct {
 	MinP              float64  `json:"min_p,omitempty"`
 	FrequencyPenalty  float64  `json:"frequency_penalty,omitempty"`
 	PresencePenalty   float64  `json:"presence_penalty,omitempty"`
+
+	// The remaining fields need their Info.Features.
+
+	// LogitBias is added to the logits of its tokens before sampling.
+	LogitBias map[uint32]float64 `json:"logit_bias,omitempty"`
+	// StopTokens end the turn with FinishStop. Such a token has no text of its own.
+	StopTokens []uint32 `json:"stop_token_ids,omitempty"`
+	// MinTokens excludes StopTokens and the model's end tokens while the turn has fewer generated tokens.
+	MinTokens int `json:"min_tokens,omitempty"`
+	// IgnoresEOS makes the model's end tokens ordinary control tokens, which do not end the turn.
+	IgnoresEOS bool `json:"ignore_eos,omitempty"`
+	// Logprobs, unless nil, asks for Event.Logprobs with that many alternatives, at most MaxTopLogprobs.
+	Logprobs *int `json:"logprobs,omitempty"`
 }
 
 // ListTemplateTools returns the Tools that the chat template lists.

@@ -24,6 +24,7 @@ type encodedInfo struct {
 	NeedsPacing       bool     `cbor:"needs_pacing,omitempty"`
 	IsLogOnly         bool     `cbor:"is_log_only,omitempty"`
 	LimitedOptions    []string `cbor:"limited_options,omitempty"`
+	Features          []string `cbor:"features,omitempty"`
 	MaxSequences      int      `cbor:"max_sequences"`
 	MaxContextTokens  int      `cbor:"max_context_tokens"`
 	CacheTokens       int      `cbor:"cache_tokens,omitempty"`
@@ -40,7 +41,7 @@ func encodeInfo(info engine.Info) *encodedInfo {
 		MaxSequences: info.MaxSequences, MaxContextTokens: info.MaxContextTokens, CacheTokens: info.CacheTokens,
 		TokensPerStep: info.TokensPerStep, ExportLagTokens: info.ExportLagTokens, PrefillRate: info.PrefillRate, IsLogOnly: info.IsLogOnly, LimitedOptions: info.LimitedOptions,
 		SupportsRaw: info.SupportsRaw, NeedsPacing: info.NeedsPacing, ProgressTimeoutMS: info.ProgressTimeout.Milliseconds(),
-		Groups: encodeGroups(info.Groups),
+		Groups: encodeGroups(info.Groups), Features: info.Features.ListNames(),
 	}
 }
 
@@ -51,6 +52,7 @@ func decodeInfo(info *encodedInfo) engine.Info {
 		MaxSequences: info.MaxSequences, MaxContextTokens: info.MaxContextTokens, CacheTokens: info.CacheTokens,
 		TokensPerStep: info.TokensPerStep, ExportLagTokens: info.ExportLagTokens, PrefillRate: info.PrefillRate, IsLogOnly: info.IsLogOnly, LimitedOptions: info.LimitedOptions,
 		SupportsRaw: info.SupportsRaw, NeedsPacing: info.NeedsPacing, ProgressTimeout: time.Duration(info.ProgressTimeoutMS) * time.Millisecond,
+		Features: engine.ParseFeatures(info.Features),
 	}
 }
 

@@ -89,9 +89,10 @@ type message struct {
 	ObjectIndex       int              `cbor:"object_index,omitempty"`
 	ObjectCount       int              `cbor:"object_count,omitempty"`
 
-	Token  uint32         `cbor:"token,omitempty"`
-	Deltas []encodedDelta `cbor:"deltas,omitempty"`
-	Finish engine.Finish  `cbor:"finish,omitempty"`
+	Token    uint32           `cbor:"token,omitempty"`
+	Deltas   []encodedDelta   `cbor:"deltas,omitempty"`
+	Logprobs []encodedLogprob `cbor:"logprobs,omitempty"`
+	Finish   engine.Finish    `cbor:"finish,omitempty"`
 
 	Error             string `cbor:"error,omitempty"`
 	IsInvalidInput    bool   `cbor:"is_invalid_input,omitempty"`
@@ -101,6 +102,12 @@ type message struct {
 type encodedDelta struct {
 	Kind engine.DeltaKind `cbor:"kind"`
 	Text string           `cbor:"text"`
+}
+
+type encodedLogprob struct {
+	Token uint32  `cbor:"token"`
+	Value float32 `cbor:"logprob"`
+	Bytes []byte  `cbor:"bytes,omitempty"`
 }
 
 // encodedObjects lists consecutive objects of one group in the block memory.
@@ -199,6 +206,9 @@ func encodeEvent(event engine.Event) *message {
 		for _, delta := range event.Deltas {
 			m.Deltas = append(m.Deltas, encodedDelta{Kind: delta.Kind, Text: string(delta.Text)})
 		}
+		for _, logprob := range event.Logprobs {
+			m.Logprobs = append(m.Logprobs, encodedLogprob{Token: logprob.Token, Value: logprob.Value, Bytes: bytes.Clone(logprob.Bytes)})
+		}
 	}
 	return m
 }
@@ -213,6 +223,9 @@ func decodeToken(m *message) (engine.Event, error) {
 			return event, fmt.Errorf("token message has a delta of the unknown kind %d", delta.Kind)
 		}
 		event.Deltas = append(event.Deltas, engine.Delta{Kind: delta.Kind, Text: []byte(delta.Text)})
+	}
+	for _, logprob := range m.Logprobs {
+		event.Logprobs = append(event.Logprobs, engine.Logprob(logprob))
 	}
 	return event, nil
 }
