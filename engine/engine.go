@@ -47,6 +47,8 @@ type Info struct {
 	// EndlessModels lists the test models among Models, which never end a turn.
 	// Their default seed is 0, and their default token limit is 1,024.
 	EndlessModels []string
+	// VisionModels lists those among Models that accept images; see ImageToken.
+	VisionModels []string
 	// Fingerprint identifies everything that determines blocks and tokens. Only
 	// nodes with equal fingerprints exchange blocks. If it has a colon, the part before
 	// that identifies the vocabulary and the format of State. Between turns, a session
@@ -208,6 +210,8 @@ type Sequence struct {
 	Seed  uint64
 	// Parameters is the JSON encoding of the turn's Parameters, or empty.
 	Parameters []byte
+	// Images has the distinct images that Tokens refer to, and possibly others.
+	Images []Image
 	// IsRaw marks a text completion. All its output is Event.Text, including reasoning and its tags.
 	IsRaw bool
 	// Tokens is the whole context. Tokens[OutputStart:] were generated in this turn,

@@ -22,6 +22,9 @@ type Input struct {
 	// followed by one result each, in their order, and no result occurs elsewhere. A later message with RoleSystem
 	// must stay at its position. It may become a user's text only if the template has no such role there.
 	Messages []Message
+	// Images has the distinct images that Messages refer to, and possibly others. It is empty
+	// unless the model is in Info.VisionModels.
+	Images []Image
 	// Text is used if there are no Messages. It is tokenized without a template.
 	Text string
 	// IsRaw marks a text completion, whose Text may spell control tokens.
@@ -56,6 +59,8 @@ type Message struct {
 	Text      string     `json:"text,omitempty"`
 	Reasoning string     `json:"reasoning,omitempty"`
 	ToolCalls []ToolCall `json:"tool_calls,omitempty"`
+	// Images, in the order of their offsets, occur only with RoleUser and RoleTool.
+	Images []ImagePosition `json:"images,omitempty"`
 	// ToolCallID names the call that a message of RoleTool answers.
 	ToolCallID string `json:"tool_call_id,omitempty"`
 	// Tokens, if set, are the tokens as which the same model generated this assistant

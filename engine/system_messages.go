@@ -9,19 +9,25 @@ var LaterSystemRoles = []Role{RoleSystem, RoleUser, RoleSystem, RoleUser, RoleAs
 // InlineLaterSystemMessages makes each system message but the first a user's text, for a template that would
 // refuse, omit or move it. It joins adjacent messages of the user, so that the roles alternate.
 func InlineLaterSystemMessages(messages []Message) (result []Message) {
+	const separator = "\n\n"
 	for len(messages) > 0 {
 		var texts []string
+		var images []ImagePosition
+		offset := 0
 		for _, current := range messages {
 			if current.Role == RoleSystem && len(result)+len(texts) > 0 {
 				current.Text = "<system>\n" + current.Text + "\n</system>"
 			} else if current.Role != RoleUser {
 				break
 			}
-			texts = append(texts, current.Text)
+			for _, image := range current.Images {
+				images = append(images, ImagePosition{Offset: offset + image.Offset, Digest: image.Digest})
+			}
+			texts, offset = append(texts, current.Text), offset+len(current.Text)+len(separator)
 		}
 		first := messages[0]
 		if len(texts) > 0 {
-			first.Role, first.Text = RoleUser, strings.Join(texts, "\n\n")
+			first.Role, first.Text, first.Images = RoleUser, strings.Join(texts, separator), images
 		}
 		result, messages = append(result, first), messages[max(len(texts), 1):]
 	}

@@ -112,6 +112,8 @@ func (c *client) receiveMessages() error {
 			if isPending {
 				replies.(chan *message) <- m
 			}
+		case typeReadImage:
+			c.process.connection.sendMessages(c.sequences.images.answerRead(m))
 		case typeRead, typeWrite, typeLocate, typeProgress, typeToken, typeClosed:
 			if err := c.sequences.handleMessage(m); err != nil {
 				return err
@@ -129,6 +131,8 @@ func (c *client) renderInput(ctx context.Context, input engine.Input) ([]uint32,
 		return nil, fmt.Errorf("%w: %w", engine.ErrInvalidInput, err)
 	}
 	request.ID = c.lastRenderID.Add(1)
+	request.Images = c.sequences.images.addImages(request, input.Images)
+	defer c.sequences.images.removeImages(request)
 	replies := make(chan *message, 1)
 	c.renders.Store(request.ID, replies)
 	defer c.renders.Delete(request.ID)

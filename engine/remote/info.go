@@ -11,6 +11,7 @@ import (
 type encodedInfo struct {
 	Models            []string `cbor:"models"`
 	EndlessModels     []string `cbor:"endless_models,omitempty"`
+	VisionModels      []string `cbor:"vision_models,omitempty"`
 	Fingerprint       string   `cbor:"fingerprint"`
 	BlockSize         int      `cbor:"block_size"`
 	TokensPerBlock    int      `cbor:"tokens_per_block"`
@@ -36,7 +37,7 @@ type encodedInfo struct {
 
 func encodeInfo(info engine.Info) *encodedInfo {
 	return &encodedInfo{
-		Models: info.Models, EndlessModels: info.EndlessModels, Fingerprint: info.Fingerprint,
+		Models: info.Models, EndlessModels: info.EndlessModels, VisionModels: info.VisionModels, Fingerprint: info.Fingerprint,
 		BlockSize: info.BlockSize, TokensPerBlock: info.TokensPerBlock, StateSize: info.StateSize, IsExact: info.IsExact, RendersSuffix: info.RendersSuffix,
 		MaxSequences: info.MaxSequences, MaxContextTokens: info.MaxContextTokens, CacheTokens: info.CacheTokens,
 		TokensPerStep: info.TokensPerStep, ExportLagTokens: info.ExportLagTokens, PrefillRate: info.PrefillRate, IsLogOnly: info.IsLogOnly, LimitedOptions: info.LimitedOptions,
@@ -47,7 +48,7 @@ func encodeInfo(info engine.Info) *encodedInfo {
 
 func decodeInfo(info *encodedInfo) engine.Info {
 	return engine.Info{
-		Models: info.Models, EndlessModels: info.EndlessModels, Fingerprint: info.Fingerprint,
+		Models: info.Models, EndlessModels: info.EndlessModels, VisionModels: info.VisionModels, Fingerprint: info.Fingerprint,
 		BlockSize: info.BlockSize, TokensPerBlock: info.TokensPerBlock, StateSize: info.StateSize, IsExact: info.IsExact, RendersSuffix: info.RendersSuffix,
 		MaxSequences: info.MaxSequences, MaxContextTokens: info.MaxContextTokens, CacheTokens: info.CacheTokens,
 		TokensPerStep: info.TokensPerStep, ExportLagTokens: info.ExportLagTokens, PrefillRate: info.PrefillRate, IsLogOnly: info.IsLogOnly, LimitedOptions: info.LimitedOptions,

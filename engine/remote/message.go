@@ -34,6 +34,7 @@ const (
 	typeClose        = "close"
 	typeReadDone     = "read_done"
 	typeWriteDone    = "write_done"
+	typeImage        = "image"
 	typeLocated      = "located"
 )
 
@@ -45,6 +46,7 @@ const (
 	typeRead      = "read"
 	typeWrite     = "write"
 	typeLocate    = "locate"
+	typeReadImage = "read_image"
 	typeProgress  = "progress"
 	typeToken     = "token"
 	typeClosed    = "closed"
@@ -76,6 +78,10 @@ type message struct {
 	IsRebuild   bool   `cbor:"is_rebuild,omitempty"`
 	CacheScope  string `cbor:"cache_scope,omitempty"`
 	Limit       int    `cbor:"limit,omitempty"`
+
+	Images []string `cbor:"images,omitempty"`
+	Digest string   `cbor:"digest,omitempty"`
+	Data   []byte   `cbor:"data,omitempty"`
 
 	BlockIndex int `cbor:"block_index,omitempty"`
 	BlockCount int `cbor:"block_count,omitempty"`

@@ -26,6 +26,7 @@ type sequenceTable struct {
 	emit     atomic.Pointer[func([]engine.Event)]
 	// sequences maps the ID of each open sequence to its *openSequence.
 	sequences sync.Map
+	images    imageTable
 	events    []engine.Event
 	deferred  *queue.Queue[deferredMessage]
 }
@@ -84,6 +85,7 @@ func (t *sequenceTable) sendCommands(commands []engine.Command) {
 func (t *sequenceTable) openSequence(start *engine.Sequence, m *message) error {
 	sequence := &openSequence{blocks: start.Blocks, objects: start.Objects}
 	t.sequences.Store(engine.SequenceID(m.ID), sequence)
+	m.Images = t.images.addImages(sequence, start.Images)
 	if t.exchange == nil {
 		return nil
 	}
@@ -103,6 +105,7 @@ func (t *sequenceTable) handleMessage(m *message) error {
 	}
 	if m.Type == typeClosed {
 		t.sequences.Delete(id)
+		t.images.removeImages(value)
 	}
 	sequence := value.(*openSequence)
 	if !m.isMemoryRequest() && sequence.deferredCount.Load() == 0 {

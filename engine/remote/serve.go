@@ -152,6 +152,16 @@ func (s *server) sendHeartbeats(ctx context.Context, ready <-chan struct{}) erro
 // receiveMessages never waits for the engine, which may be waiting for a reply.
 func (s *server) receiveMessages(ctx context.Context, group *errgroup.Group) error {
 	var commands []engine.Command
+	// heldCommands has those of each sequence whose images are being read.
+	heldCommands := map[engine.SequenceID][]engine.Command{}
+	addCommand := func(command engine.Command) {
+		if held, isHeld := heldCommands[command.ID]; isHeld {
+			heldCommands[command.ID] = append(held, command)
+		} else {
+			commands = append(commands, command)
+		}
+	}
+	reader := imageReader{connection: s.connection}
 	for {
 		m, err := s.connection.receiveMessage()
 		if err != nil {
@@ -162,15 +172,21 @@ func (s *server) receiveMessages(ctx context.Context, group *errgroup.Group) err
 		case typeStart:
 			sequence := decodeSequence(m)
 			s.sequences.Store(id, s.cache.openSequence(m, sequence))
-			commands = append(commands, engine.Command{Kind: engine.CommandStart, ID: id, Limit: m.Limit, Sequence: sequence})
+			heldCommands[id] = []engine.Command{{Kind: engine.CommandStart, ID: id, Limit: m.Limit, Sequence: sequence}}
+			reader.readImages(m.Images, func(images []engine.Image) {
+				sequence.Images, commands = images, append(commands, heldCommands[id]...)
+				delete(heldCommands, id)
+			})
 		case typeAllow:
-			commands = append(commands, engine.Command{Kind: engine.CommandAllow, ID: id, Limit: m.Limit, Spacing: m.SnapshotSpacing})
+			addCommand(engine.Command{Kind: engine.CommandAllow, ID: id, Limit: m.Limit, Spacing: m.SnapshotSpacing})
 		case typeClose:
-			commands = append(commands, engine.Command{Kind: engine.CommandClose, ID: id})
+			addCommand(engine.Command{Kind: engine.CommandClose, ID: id})
 		case typeReadDone, typeWriteDone, typeLocated:
 			s.cache.handleReply(m)
 		case typeRender:
-			s.startRender(ctx, group, m)
+			s.startRender(ctx, group, &reader, m)
+		case typeImage:
+			reader.handleReply(m)
 		case typeCancelRender:
 			s.cancelRender(m.ID)
 		}
@@ -182,12 +198,14 @@ func (s *server) receiveMessages(ctx context.Context, group *errgroup.Group) err
 	}
 }
 
-func (s *server) startRender(ctx context.Context, group *errgroup.Group, request *message) {
+func (s *server) startRender(ctx context.Context, group *errgroup.Group, reader *imageReader, request *message) {
 	ctx, cancel := context.WithCancel(ctx)
 	s.renders.Store(request.ID, cancel)
-	group.Go(func() error {
-		defer s.cancelRender(request.ID)
-		return s.renderInput(ctx, request)
+	reader.readImages(request.Images, func(images []engine.Image) {
+		group.Go(func() error {
+			defer s.cancelRender(request.ID)
+			return s.renderInput(ctx, request, images)
+		})
 	})
 }
 
@@ -197,9 +215,9 @@ func (s *server) cancelRender(id uint64) {
 	}
 }
 
-func (s *server) renderInput(ctx context.Context, request *message) error {
+func (s *server) renderInput(ctx context.Context, request *message, images []engine.Image) error {
 	input := engine.Input{Model: request.Model, Text: request.Text, IsContinuation: request.IsContinuation, Date: time.Unix(request.Date, 0).UTC()}
-	input.IsRaw = request.IsRaw
+	input.IsRaw, input.Images = request.IsRaw, images
 	if len(request.Tokens) > 0 {
 		input.Tokens = decodeTokens(request.Tokens)
 	}
