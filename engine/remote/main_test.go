@@ -130,6 +130,8 @@ func serveScript(name string) error {
 		if _, err := c.receiveMessage(); err == nil {
 			c.sendMessages(violations[name])
 		}
+		// Otherwise Go's deadlock detector could end the process before the node has reported the violation.
+		time.Sleep(time.Minute)
 	}()
 	return c.runWriter(context.Background())
 }
