@@ -131,6 +131,7 @@ Start with [pairing.md](pairing.md), [fencing.md](fencing.md), [core-redesign.md
 - [Frames and wake-ups](wake-ups.md)
 - [Five changes to the token and block paths](token-and-block-paths.md)
 - [The gateway's cost](gateway-cost.md)
+- [The cost figures with their rooflines](cost-summary.md)
 - [The cost of a request](request-cost.md)
 - [Client writes](client-writes.md) (partly replaced)
 - [Connections and writers](connections.md)
@@ -161,7 +162,7 @@ Start with [pairing.md](pairing.md), [fencing.md](fencing.md), [core-redesign.md
 - [Rare faults of billing and liveness](rare-seeds.md)
 - [The fault suite](fault-suite.md)
 - [Checks that had been loosened](loosened-checks.md)
-- [Where Tandem does less than its brief](exceptions-to-the-brief.md)
+- [Where Tandem does less than its requirements](exceptions-to-the-requirements.md)
 - [Tests of the core's packages](package-tests.md)
 - [Tests of the node's modules](module-tests.md)
 - [Independent check](independent-check.md) (replaced)

@@ -51,7 +51,7 @@ All further figures were measured on an otherwise idle KVM guest with 32 AMD EPY
 | 64 KiB, TLS | 1.05, 1.09, 1.28 | 1.43, 1.45, 1.48 | 1.83, 1.99, 2.01 | 1.66, 1.69, 1.74 |
 | 4 KiB, TLS | 0.69, 0.71, 0.80 | 0.70, 0.76, 0.78 | 2.57, 2.96, 2.99 | 2.19, 2.27, 2.45 |
 
-A second session of runs tried two more changes to the reader, with 2 MiB and TLS:
+A second series of runs tried two more changes to the reader, with 2 MiB and TLS:
 
 | | GB/s | CPU s a GB |
 |---|---|---|
@@ -80,7 +80,7 @@ and includes the export.
 | | First token, s | CPU s a GB copied |
 |---|---|---|
 | TLS's records | 11.47, 11.52, 11.54 | 1.75, 1.75, 1.76 |
-| Sealed messages and larger requests | 5.39, 6.05, 6.10; in the second session 5.55, 5.67, 7.72 | 1.54, 1.76, 1.81; 1.60, 1.62, 2.03 |
+| Sealed messages and larger requests | 5.39, 6.05, 6.10; in the second series 5.55, 5.67, 7.72 | 1.54, 1.76, 1.81; 1.60, 1.62, 2.03 |
 | With the low-water mark | 5.13, 5.40, 5.94 | 1.47, 1.60, 1.78 |
 
 The guest waited 15 s for its host during the run with 7.72. In the first row the standby had its whole copy by the first token, and in the others 5 GB,
@@ -89,3 +89,15 @@ so the export's share of each GB is larger there. The goal of 1.3 holds for the 
 These runs precede the restore limit, so the first token waited for all blocks. With it, on four cores of a busy machine, with
 `-pin=false -prefill-rate 10000 -tls=false -- --log-only-standbys`, the longest gap after SIGKILL was 43, 53 and 1,104 ms. In the last, the buddy probably still
 lacked up to 1 GB, which the limit permits and the engine prefills again. Small pages made the first token take 18 to 28 s there.
+
+## Summary of the paths
+
+These figures are for 100,000 tokens of 128 KiB and blocks of 2 MiB, without a GPU's part. Unless noted, they are the median and range of three runs on a KVM guest with 32 AMD EPYC vCPUs, over loopback.
+
+| Path | Measured | Roofline | Command |
+|---|---|---|---|
+| The node's part of a restore, ms | 3.6 (mean of 20 on a busy machine; at most 8.3) | | `go test ./engine/remote -run '^$' -bench MappedRestore` |
+| Export on 16 threads, GB/s | 40 (39 to 47) | 55 | The same with `-bench Export -restore-blocks 3000` |
+| One connection with TLS, GB/s | 2.9 (2.8 to 3.1) | 3.5 | `go test ./internal/member/transport -run '^$' -bench Bulk` |
+| Its CPU at both ends, seconds a GB | 1.28 (1.24 to 1.39) | 1.0 | The same |
+| First token after a prefill of 5 s, with TLS at `--link-gbps 400`, s | 5.4 (5.1 to 5.9) | 5 | `go build -o bin/ ./cmd/tandem ./benchmarks/realsize && bin/realsize` |

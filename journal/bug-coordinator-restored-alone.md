@@ -1,6 +1,6 @@
 # A coordinator that is restored alone can vote without its log
 
-**Found by** an independent model-run check of the operator's tools, as a lead.
+**Found by** an independent model-run check of the operator's tools.
 
 **How it shows.** A cluster has started from a snapshot. Later, one coordinator alone is restored from the same file, although the documented procedure restores all. With a lagging peer, it forms a quorum that lacks a committed write. Members then end every session, as after a [rollback](bug-directory-rollback.md).
 

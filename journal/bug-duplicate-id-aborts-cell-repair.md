@@ -10,7 +10,7 @@ Found by an independent model-run check of the operator tools. Clients repeated 
 
 **Cause.** Gateways took the absence of a pointer in a restored home as proof that the ID was unused. So they answered 404, and let a create start a second session.
 
-**Fix.** Rule C7 of [Cells](../docs/cells.md). Each scan that stores all pointers ends by writing the cell's cluster ID and generation to `/tandem/repaired`. Any reset makes that value wrong. The gateways' probe of the quorum reads it. While it is wrong, a request for one of that home's IDs first looks in every cell.
+**Fix.** Rule C7 of [Cells](../internal/README.md#rules-of-cells). Each scan that stores all pointers ends by writing the cell's cluster ID and generation to `/tandem/repaired`. Any reset makes that value wrong. The gateways' probe of the quorum reads it. While it is wrong, a request for one of that home's IDs first looks in every cell.
 
 **Rejected.** Refusing those IDs until the repair would stop a share of all creates for as long as the operator takes. Reading the key in each create would double its requests to etcd.
 

@@ -15,7 +15,7 @@ The wait must not turn a standby's fault into a stalled stream, above all withou
 | 250 ms have passed since the turn's end, and the record does not name the standby. | The swap may never be answered. |
 | 500 ms have passed since the turn's end. | The standby may be copying a long log behind a repair. The first version waited a second, which is more than the 750 ms that the simulator allows a stream during a drain. |
 
-So a session can still be lost if owner and buddy crash while its standby is absent, failed or over 500 ms behind, or is new and etcd takes over 250 ms to record it. It then has only two copies, for which the brief permits the error, as did 6a90e0b for every session.
+So a session can still be lost if owner and buddy crash while its standby is absent, failed or over 500 ms behind, or is new and etcd takes over 250 ms to record it. It then has only two copies, for which the requirements permit the error, as did 6a90e0b for every session.
 
 That remainder has no fix. To survive, the turn must be on a third node that the record names. If no third node gets packets, or etcd has no quorum to name one, `done` could only wait until that fault ends. But one failed node or link may pause a stream for at most 3 s, and healthy streams must continue without a quorum. Any bounded wait leaves the same case behind its bound. `TestIdleSessionSurvivesWithLateStandby` shows both forms, and is expected to fail.
 

@@ -28,4 +28,4 @@ So the error does not say whether the attempt was applied. It does say that the 
 | Let coordinators refuse creates below the quota, to keep room for swaps | Would keep real failovers working too, but not on an existing etcd, and only until the room is used. Not built. |
 | **Read after the error of an only attempt** | Chosen. The client reports `Refused` if the record is unchanged. The session counts that as "no swap sent" only for its first request. |
 
-A swap that timed out before its refusal still seals the session until the alarm is cleared; rule 4 in docs/architecture.md states that limit. `TestRefusedRepetitionStaysSealed` detects the mutant that unseals there.
+A swap that timed out before its refusal still seals the session until the alarm is cleared; rule 4 in internal/README.md states that limit. `TestRefusedRepetitionStaysSealed` detects the mutant that unseals there.

@@ -1,6 +1,6 @@
 # The fleet at the full rate
 
-[performance.md](../docs/performance.md#separate-machines) has the table of these runs. Each figure is from one run on
+[performance.md](../docs/performance.md#separate-machines) has the method of these runs. Each figure is from one run on
 virtual machines whose steal differed between runs, so no difference can be assigned to one change alone.
 
 ## Questions and answers
@@ -18,6 +18,22 @@ wrong token, a lost session or a pause of 3 s. **No run met all timing goals.**
 | Three cells, 372 cores | Do the hosts of a fleet on 2,048 cores carry their load? | No | 57 |
 | Three cells, 680 cores | Do forwarders and chat pass six faults at the full rate? | Passed | 137 |
 | Fleet | Does anything grow with 16 cells? | Not run | |
+
+Goals are in parentheses, and bold figures miss them.
+
+| | `cell` | `zone`, failed | `zone`, failed | `zone` | `three-cells` |
+|---|---|---|---|---|---|
+| Commit | 65b1c135 | 0ce36fbb | 91765145 | 3b10eb42 with e18c46d3 | The same |
+| Nodes; streams | 126; 18,900 | 240; 33,750 | 240; 36,000 | 240; 36,000 | 375; 56,250 |
+| Longest gap without a fault, ms | 348 | 1,265 | 326 | 1,090 | 734 |
+| Longest pause, ms (3,000) | 1,397 | **10,449** | **5,659** | 2,886 | 2,789, in the ramp |
+| Added by a crash, ms | **153** (50) | In the noise | **201** (50) | In the noise | In the noise |
+| By a rack's crash | **1,049** (150) | **9,185** (700) | **1,826** (700) | 562 (700) | 74 (300) |
+| By a frozen rack with etcd's leader | **683** (500) | **2,432** (1,500) | **5,333** (1,500) | **1,796** (1,500) | 233 (750) |
+| Two copies of the last turn after those, s | **7 to 8** (1) | **9 to 89** (5) | 4 to **40** (5) | **14 to 87** (5) | 7 to **10.2** (10) |
+| Sessions failed over from healthy nodes | 4,653 | 11,276 | 1,521 | 8,891 | 11,461 |
+| From hosts that lost under 100 ms of CPU in a second (0) | **335** | **3,038** | **130** | **124** | **968** |
+| First token in the ramp, p99, s (1) | 1.0 | **8.0** | **2.9** | **2.6** | **2.6** |
 
 ## Where the time goes
 

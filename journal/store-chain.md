@@ -8,7 +8,7 @@ The hard cases all have two writers: a write that timed out and arrives later, a
 
 ## Decision
 
-Each session ID has one chain of numbered objects, and every writer extends it with put-if-absent. [Architecture](../docs/architecture.md#the-store) has the rules. The options below were compared on paper unless they have a measurement.
+Each session ID has one chain of numbered objects, and every writer extends it with put-if-absent. [The code](../internal/README.md#rules-of-the-store) has the rules. The options below were compared on paper unless they have a measurement.
 
 | Question | Chosen | Rejected |
 |---|---|---|

@@ -60,7 +60,15 @@ Servers prefill in the order of arrival, so the engine starts at most 8,192 toke
 
 ## Measurements
 
-All were taken on three cores of a machine with a load average of 70 to 200, so they are noisy. [The manual](../docs/upstream.md#llamacpp) has the table.
+All were taken on three cores of a machine with a load average of 70 to 200, so they are noisy. These are the ranges of three runs against one `llama-server` with one thread. Prompts were cached.
+
+| Measured | Directly | Through Tandem |
+|---|---|---|
+| SmolLM2, tokens a second of one stream | 33 to 38 | 99% to 114% |
+| Of four streams | 32 to 36 | 97% to 102% |
+| Of one stream after a prompt of 40 sentences | 10 | 99% to 100% |
+| A tiny model's first token in a new session, 40 / 4,000 / 28,000 tokens | 4 / 20 / 127 ms | 5 / 8 to 10 / 16 to 32 ms more |
+| In a later turn, 300 / 4,200 / 28,500 tokens | 6 / 23 / 133 ms | 1 to 4 / 2 to 5 / 5 to 28 ms more |
 
 - Longest gap with a tiny random model, over the three APIs and two runs: 29 to 173 ms after the server's crash, 7 to 319 ms after the node's, 11 to 33 ms in a drain, 3.0 s after the server's freeze, and 0.13 to 1.7 s after the node's.
 - Throughput in runs of about 8 s for each endpoint varied from 82% to 143%. Alternating after each request gave 97% to 114%, and no loss is visible within that noise.

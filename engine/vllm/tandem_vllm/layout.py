@@ -1,4 +1,4 @@
-"""Groups, restore points and snapshots, as in docs/engines.md."""
+"""Groups, restore points and snapshots, as in engine/remote/README.md."""
 
 import math
 from bisect import bisect_right

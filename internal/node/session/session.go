@@ -6,7 +6,7 @@
 // to do next, what the session claims of the node and when to look again. A token takes a
 // shorter path: HandleOutput, FlushOwners, each follower's HandleAppend, HandleAck and FlushOwners.
 //
-// "Rule N" in a comment refers to the list in docs/architecture.md.
+// "Rule N" in a comment refers to the list in internal/README.md.
 package session
 
 import (

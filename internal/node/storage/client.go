@@ -1,7 +1,7 @@
 // Package storage decides what a node reads from and writes to the object store, and tracks the results.
 // It performs no I/O and reads no clock: each request is a Job that the node's runtime runs.
 //
-// "Rule N" in a comment refers to the list in docs/architecture.md.
+// "Rule N" in a comment refers to the list in internal/README.md.
 package storage
 
 import (

@@ -1,7 +1,7 @@
 // Package reconfig replaces a session's record: seal, prepare, swap. A Change runs on
 // the proposer, and Proposals on each candidate. Neither selects members or touches a log.
 //
-// "Rule N" in a comment refers to the list in docs/architecture.md.
+// "Rule N" in a comment refers to the list in internal/README.md.
 package reconfig
 
 import (

@@ -5,7 +5,7 @@
 // knows, so the store itself decides among them. An object is never replaced by other content, and deleted
 // text leaves through Store.Purge, which keeps the numbers taken. So a write that arrives late has no effect.
 //
-// "Rule N" in a comment refers to the list in docs/architecture.md.
+// "Rule N" in a comment refers to the list in internal/README.md.
 package sessionstore
 
 import (

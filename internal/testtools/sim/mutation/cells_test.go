@@ -2,7 +2,7 @@ package mutation
 
 var cellSimulator = detector{"testtools/sim/cellsim", "TestKeysAreUniqueAndFound"}
 
-// The rule numbers are those of docs/cells.md.
+// The rule numbers are those of internal/README.md.
 var cellMutations = []mutation{
 	{"rule C1: create without the home's pointer", cellSimulator, []edit{
 		{"gateway/cellrouter/home.go", "case *record.Pointer != pointer:", "case false:"},

@@ -9,7 +9,7 @@ var unresolvedSwaps = detector{"testtools/sim", "TestStreamContinuesDuringUnreso
 
 var twoFailures = detector{"testtools/sim", "TestSessionSurvivesAnyTwoFailures"}
 
-// The rule numbers are those of docs/architecture.md.
+// The rule numbers are those of internal/README.md.
 var mutations = []mutation{
 	{"rule 1: sealed buddy acknowledges", simulator, []edit{
 		{"node/session/follower/follower.go", "return // rule 1", ""},

@@ -2,7 +2,7 @@ package mutation
 
 var storeSimulator = detector{"testtools/sim", "TestSeedsWithStore"}
 
-// The rule numbers are those of docs/architecture.md.
+// The rule numbers are those of internal/README.md.
 var storeMutations = []mutation{
 	{"rule S1: done precedes its object", storeSimulator, []edit{
 		{"node/storage/writer.go", " || boundary.Kind == wire.EntryDone {", " {"},

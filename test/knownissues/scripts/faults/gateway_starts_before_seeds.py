@@ -3,7 +3,7 @@
 The coordinators of both cells and the gateway stop, as when their shared machines do. cell-0 starts from an empty
 directory, then the gateway, and then cell-1 with its data. In the control, cell-1 starts before the gateway.
 
-Expected (A1, Y4; docs/cells.md, --seed-endpoints and rule C7): no live session gives 404, and an ID has one session.
+Expected (A1, Y4; --seed-endpoints; internal/README.md, rule C7): no live session gives 404, and an ID has one session.
 """
 
 import argparse

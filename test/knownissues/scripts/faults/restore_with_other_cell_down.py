@@ -5,7 +5,7 @@ Clients repeat GETs and creates of live sessions of cell-0, whose pointers cell-
 the restore. --variant both: cell-0's coordinator is down during the restore too, as when their shared machines are.
 The control is a restore of 4 s without any of these.
 
-Expected (A1; docs/cells.md, rule C7): an ID has one session, and no live session gives 404.
+Expected (A1; internal/README.md, rule C7): an ID has one session, and no live session gives 404.
 """
 
 import argparse

@@ -1,8 +1,8 @@
-# Where Tandem does less than its brief
+# Where Tandem does less than its requirements
 
-An independent model-run review listed each exception that the docs make to the brief. Each is either unavoidable, fixed, or an open bug.
+An independent model-run review listed each exception that the docs make to the project's requirements. Each is either unavoidable, fixed, or an open bug.
 
-| The brief | The exception | Verdict |
+| The requirement | The exception | Verdict |
 |---|---|---|
 | A token is saved with its state, including blocks. | A token waits for the buddy's log, and its blocks may lag by 256 tokens. | No loss: the log determines the blocks, and 256 tokens are 26 ms of the fake engine's prefill. |
 | Streams are byte-identical. | Only with an exact engine, and apart from keep-alives | Unavoidable. An inexact engine has no single uninterrupted run to equal. Keep-alives are comments, which no client sees as events. |
@@ -12,8 +12,8 @@ An independent model-run review listed each exception that the docs make to the 
 | The same | Not when turns outgrow the memory | [Fixed](bug-turns-outgrow-memory.md) for turns that reserve their limit. Open for the others, which get a retryable error. |
 | A rack's loss | With etcd's leader, 1,140 nodes paused for 3.27 s. | [Cells](cells.md) gave 0.5 s with 126 nodes. Open for a larger cell, which a deployment need not have. |
 | Clients notice only a short pause. | First tokens wait for a slow link. | [Fixed](bug-throttled-buddy.md) for one throttled link. Open on a [full link](loosened-checks.md#refusals-and-first-tokens), and behind a [lossy rack](bug-lossy-rack-keeps-session.md). |
-| The same | A stream without an owner ends after 7.5 s. | Needs two faults. The brief requires an explicit error, and this one is retryable. |
-| The same connection | A gateway's crash breaks it. | Unavoidable, because the connection ends at that process. The brief's promise is about nodes. |
+| The same | A stream without an owner ends after 7.5 s. | Needs two faults. An explicit error is required, and this one is retryable. |
+| The same connection | A gateway's crash breaks it. | Unavoidable, because the connection ends at that process. The promise is about nodes. |
 | A former owner's output is always rejected. | Not by a gateway that the new owner cannot reach, if clock rates differ by over 5% | Unavoidable for any lease. The alternative is to wait for that gateway forever. The events are saved ones, so no stream forks. |
 | A lost session ends with an explicit error. | Not through a dead gateway, and not finally without etcd | Unavoidable. Nothing can be sent, or nothing proves the loss. An unstreamed response that has sent its status can only be aborted. |
 | The same | A silent pair gives a retryable error for 10 minutes. | [Unavoidable](bug-silent-former-standby.md) unless live sessions may be ended. |
