@@ -294,6 +294,10 @@ type Event struct {
 	Kind EventKind
 	ID   SequenceID
 
+	// Preceding has the earlier tokens of a group that is saved completely or not at all, so that no turn
+	// continues from inside it. Only the group's first token must be within Command.Limit. The
+	// elements have no Preceding, Finish or State of their own, and the node may retain them.
+	Preceding []Event
 	// Token and the fields up to PrefilledTokens are set with EventToken.
 	Token uint32
 	// Text is the token's part of the answer: valid UTF-8, possibly empty.

@@ -58,7 +58,11 @@ func (s *suite) checkAnswerRestores(d *driver, parameters engine.Parameters) err
 		return err
 	}
 	expectsJSON := parameters.Schema != nil || parameters.Tools != nil
-	for position := 1; position < len(reference.outputs); position += restoreInterval {
+	for position, nextPosition := 1, 1; position < len(reference.outputs); position++ {
+		if position < nextPosition || !reference.canRestoreAt(position) {
+			continue
+		}
+		nextPosition = position + restoreInterval
 		tokenCount := maxAnswerLength - position
 		if !expectsJSON {
 			tokenCount = min(tokenCount, restoreInterval)

@@ -16,6 +16,8 @@ type output struct {
 	description     string
 	text, arguments string
 	state           []byte
+	// isPreceding marks a token of engine.Event.Preceding, after which no turn continues.
+	isPreceding bool
 }
 
 // sequence is what a node would replicate of one engine.Sequence.
@@ -61,6 +63,11 @@ func (s *sequence) openSequence(d *driver) error {
 }
 
 func (s *sequence) getPrompt() []uint32 { return s.tokens[:s.start.OutputStart] }
+
+// canRestoreAt reports whether a log can end after outputCount generated tokens.
+func (s *sequence) canRestoreAt(outputCount int) bool {
+	return outputCount == 0 || !s.outputs[outputCount-1].isPreceding
+}
 
 // restoreAt returns what another node would start after outputCount generated tokens,
 // with up to blockCount blocks.
@@ -109,10 +116,16 @@ func (s *sequence) recordEvent(event engine.Event, info engine.Info) error {
 	}
 	memory := s.memory.memory
 	if event.Kind == engine.EventToken {
-		if err := s.recordToken(event, info); err != nil {
-			return err
+		if s.isFinished || len(s.tokens) >= s.limit {
+			return fmt.Errorf("a token at index %d follows the turn's finish or the limit %d", len(s.tokens), s.limit)
 		}
-		memory.RecordToken()
+		for index, token := range append(slices.Clip(event.Preceding), event) {
+			if err := s.recordToken(token, info); err != nil {
+				return err
+			}
+			s.outputs[len(s.outputs)-1].isPreceding = index < len(event.Preceding)
+			memory.RecordToken()
+		}
 	}
 	s.published = append(s.published, s.memory.copyBlocks(memory.PublishBlocks())...)
 	for position, blocks := memory.PublishSnapshot(); blocks != nil; position, blocks = memory.PublishSnapshot() {
@@ -138,8 +151,6 @@ func (s *sequence) recordToken(event engine.Event, info engine.Info) error {
 		description += fmt.Sprintf(", delta %q of kind %d", delta.Text, delta.Kind)
 	}
 	switch {
-	case s.isFinished || len(s.tokens) >= s.limit:
-		return fmt.Errorf("a token at index %d follows the turn's finish or the limit %d", len(s.tokens), s.limit)
 	case !isValid || textSize > engine.MaxTextSize:
 		return fmt.Errorf("%.200s: expected at most %d bytes of UTF-8", description, engine.MaxTextSize)
 	case len(event.State) > info.StateSize:

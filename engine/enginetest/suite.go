@@ -135,6 +135,9 @@ func (s *suite) checkRestores(d *driver) error {
 		var batch []*sequence
 		var descriptions []string
 		for position := start; position < min(start+batchSize, outputCount); position++ {
+			if !s.reference.canRestoreAt(position) {
+				continue
+			}
 			blockCount := max((len(s.reference.getPrompt())+position)/d.info.TokensPerBlock-position%3, 0)
 			restored := s.reference.restoreAt(position, blockCount)
 			d.allowTokens(min(outputCount-position, d.info.TokensPerBlock+2), restored)

@@ -100,6 +100,8 @@ type message struct {
 	Logprobs []encodedLogprob `cbor:"logprobs,omitempty"`
 	Finish   engine.Finish    `cbor:"finish,omitempty"`
 
+	Preceding []message `cbor:"preceding,omitempty"`
+
 	Error             string `cbor:"error,omitempty"`
 	IsInvalidInput    bool   `cbor:"is_invalid_input,omitempty"`
 	IsContextTooLarge bool   `cbor:"is_context_too_large,omitempty"`
@@ -209,6 +211,9 @@ func encodeEvent(event engine.Event) *message {
 		m.Text = string(event.Text)
 		m.Finish = event.Finish
 		m.State = bytes.Clone(event.State)
+		for _, earlier := range event.Preceding {
+			m.Preceding = append(m.Preceding, *encodeEvent(earlier))
+		}
 		for _, delta := range event.Deltas {
 			m.Deltas = append(m.Deltas, encodedDelta{Kind: delta.Kind, Text: string(delta.Text)})
 		}
@@ -223,6 +228,13 @@ func decodeToken(m *message) (engine.Event, error) {
 	event := engine.Event{Kind: engine.EventToken, ID: engine.SequenceID(m.ID), Token: m.Token, Text: []byte(m.Text), Finish: m.Finish, State: m.State}
 	if m.Finish > engine.FinishToolCalls {
 		return event, fmt.Errorf("token message has the unknown finish %d", m.Finish)
+	}
+	for index := range m.Preceding {
+		earlier, err := decodeToken(&m.Preceding[index])
+		if err != nil {
+			return event, err
+		}
+		event.Preceding = append(event.Preceding, earlier)
 	}
 	for _, delta := range m.Deltas {
 		if delta.Kind < engine.DeltaReasoning || delta.Kind > engine.DeltaToolArguments {

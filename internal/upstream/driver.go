@@ -10,12 +10,8 @@ import (
 	"github.com/caldera-inference/tandem/engine"
 )
 
-const (
-	// MaxDriverStateSize is the largest Chunk.State.
-	MaxDriverStateSize = 64
-	// MaxChunkTokens is the number of tokens up to which a turn can continue from inside a chunk that does not end it.
-	MaxChunkTokens = 100
-)
+// MaxDriverStateSize is the largest Chunk.State.
+const MaxDriverStateSize = 64
 
 // Driver speaks the API of one kind of server. It is safe for concurrent use. An error that
 // the client's request has caused must match engine.ErrInvalidInput.

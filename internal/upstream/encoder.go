@@ -8,16 +8,22 @@ import (
 	"github.com/caldera-inference/tandem/engine"
 )
 
+// maxSilentTokens is the number of consecutive tokens without output that are saved at once. A parser that withholds
+// more may release more output than one token can carry, so the further ones wait for that output.
+const maxSilentTokens = 256
+
 // encoder converts the chunks of one turn to token events.
 type encoder struct {
 	// remainingCount tokens may follow those of the returned events.
 	remainingCount int
 	isFinished     bool
+	// silentCount tokens have been returned since the last one with output.
+	silentCount int
 	// pending joins the chunks that have no events yet.
 	pending Chunk
 }
 
-// addChunk returns the events that chunk releases, without their ID.
+// addChunk returns the event that chunk releases, if any, without its ID.
 func (e *encoder) addChunk(chunk Chunk) ([]engine.Event, error) {
 	if e.isFinished {
 		return nil, nil
@@ -25,20 +31,24 @@ func (e *encoder) addChunk(chunk Chunk) ([]engine.Event, error) {
 	pending := &e.pending
 	pending.Append(chunk)
 	isLast := pending.Finish != engine.FinishNone || len(pending.Tokens) >= e.remainingCount
+	silentCount := 0
+	if len(pending.Text)+len(pending.Deltas) == 0 {
+		silentCount = e.silentCount + len(pending.Tokens)
+	}
 	switch {
 	case len(pending.State) > MaxDriverStateSize:
 		return nil, fmt.Errorf("the driver's state of %d bytes exceeds %d", len(pending.State), MaxDriverStateSize)
 	case len(pending.Tokens) == 0 && isLast:
 		return nil, errors.New("the server ended the turn without a token")
-	case len(pending.Tokens) == 0 || pending.IsHeld && !isLast:
+	case len(pending.Tokens) == 0 || (pending.IsHeld || silentCount > maxSilentTokens) && !isLast:
 		return nil, nil
 	case len(pending.Tokens) > e.remainingCount:
 		pending.Tokens, pending.Finish = pending.Tokens[:e.remainingCount], engine.FinishNone
 	}
-	events, err := encodeChunk(pending, isLast)
-	e.remainingCount -= len(events)
-	e.isFinished, e.pending = isLast, Chunk{}
-	return events, err
+	event, err := encodeChunk(pending)
+	e.remainingCount -= len(pending.Tokens)
+	e.isFinished, e.silentCount, e.pending = isLast, silentCount, Chunk{}
+	return []engine.Event{event}, err
 }
 
 // Append adds the tokens and the output of next to c, and adopts its state.
@@ -58,28 +68,20 @@ func (c *Chunk) Append(next Chunk) {
 	c.PrefilledTokens = max(c.PrefilledTokens, next.PrefilledTokens)
 }
 
-// encodeChunk consumes the output of chunk. isLast reports that the turn ends with it.
-func encodeChunk(chunk *Chunk, isLast bool) ([]engine.Event, error) {
+// encodeChunk consumes the output of chunk, which its first tokens carry.
+func encodeChunk(chunk *Chunk) (engine.Event, error) {
 	events := make([]engine.Event, len(chunk.Tokens))
 	for index, token := range chunk.Tokens {
-		event, rest := &events[index], chunk.Tokens[index+1:]
-		*event = engine.Event{Kind: engine.EventToken, Token: token}
-		moveOutput(chunk, event)
-		state := checkpoint{finish: chunk.Finish, remainingCount: len(rest), driverState: chunk.State}
-		switch hasOutput := len(chunk.Text)+len(chunk.Deltas) > 0; {
-		case hasOutput && len(rest) == 0:
-			return nil, fmt.Errorf("the output of %d tokens exceeds %d bytes each", len(chunk.Tokens), engine.MaxTextSize)
-		case !hasOutput && len(rest) <= MaxChunkTokens:
-			state.tokens = rest
-		case !hasOutput && isLast:
-			state.continuation = continuationCounted
-		default:
-			state.continuation = continuationLost
-		}
-		event.State = state.encode()
+		events[index] = engine.Event{Kind: engine.EventToken, Token: token}
+		moveOutput(chunk, &events[index])
 	}
-	events[0].PrefilledTokens, events[len(events)-1].Finish = chunk.PrefilledTokens, chunk.Finish
-	return events, nil
+	if len(chunk.Text)+len(chunk.Deltas) > 0 {
+		return engine.Event{}, fmt.Errorf("the output of %d tokens exceeds %d bytes each", len(chunk.Tokens), engine.MaxTextSize)
+	}
+	events[0].PrefilledTokens = chunk.PrefilledTokens
+	last := events[len(events)-1]
+	last.Preceding, last.Finish, last.State = events[:len(events)-1], chunk.Finish, chunk.State
+	return last, nil
 }
 
 // moveOutput moves as much of the output of chunk as fits to event, in the order in which clients receive it.

@@ -126,7 +126,7 @@ func (e *Engine) describeServer(ctx context.Context) (info engine.Info, slotCoun
 		TokensPerBlock:   tokensPerPlaceholder,
 		IsLogOnly:        true,
 		LimitedOptions:   description.LimitedOptions,
-		StateSize:        stateSize,
+		StateSize:        MaxDriverStateSize,
 		SupportsRaw:      true,
 		MaxContextTokens: description.MaxContextTokens,
 		ProgressTimeout:  e.config.ProgressTimeout,

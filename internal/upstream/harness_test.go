@@ -52,6 +52,7 @@ type testNode struct {
 
 	mutex  sync.Mutex
 	lastID engine.SequenceID
+	// events has each element of engine.Event.Preceding as an event of its own, before its group's last.
 	events map[engine.SequenceID][]engine.Event
 }
 
@@ -72,7 +73,7 @@ func runEngine(t *testing.T, instance *upstream.Engine) *testNode {
 			n.mutex.Lock()
 			defer n.mutex.Unlock()
 			for _, event := range events {
-				n.events[event.ID] = append(n.events[event.ID], event)
+				n.events[event.ID] = append(append(n.events[event.ID], event.Preceding...), event)
 			}
 		})
 	})
@@ -132,11 +133,24 @@ func describeOutput(log []engine.Event) string {
 	return fmt.Sprintf("%d tokens, text %s, deltas %s, finish %d", len(log), output.Text, deltas, output.Finish)
 }
 
-// checkContinuations finishes turn from its start, and again after each of its tokens.
+// isInsideGroup reports whether the token at index of log belongs to the same event as its predecessor.
+func isInsideGroup(log []engine.Event, index int) bool {
+	for end := index; end < len(log); end++ {
+		if end-len(log[end].Preceding) < index {
+			return true
+		}
+	}
+	return false
+}
+
+// checkContinuations finishes turn from its start, and again after each of its events.
 func (n *testNode) checkContinuations(turn engine.Sequence, expected string) {
 	n.t.Helper()
 	var reference []engine.Event
 	for count := 0; count == 0 || count < len(reference); count++ {
+		if isInsideGroup(reference, count) {
+			continue
+		}
 		log, err := n.finishTurn(turn, reference[:count])
 		if actual := describeOutput(log); err != nil || actual != expected {
 			n.t.Fatalf("after %d tokens: got %.300q and error %v, expected %.300q", count, actual, err, expected)

@@ -119,14 +119,11 @@ func (s *scheduler) openSequence(command engine.Command) {
 		return
 	}
 	s.sequences[current.id] = current
-	if current.phase == phaseWaiting {
-		index := len(s.waiting)
-		for current.isResumed && index > 0 && (!s.waiting[index-1].isResumed || s.waiting[index-1].prefillTokens > current.prefillTokens) {
-			index--
-		}
-		s.waiting = slices.Insert(s.waiting, index, current)
+	index := len(s.waiting)
+	for current.isResumed && index > 0 && (!s.waiting[index-1].isResumed || s.waiting[index-1].prefillTokens > current.prefillTokens) {
+		index--
 	}
-	s.releaseTokens(current)
+	s.waiting = slices.Insert(s.waiting, index, current)
 }
 
 func (s *scheduler) closeSequence(current *sequence, err error) {
@@ -209,12 +206,12 @@ func (s *scheduler) applyResult(result result) {
 
 // releaseTokens queues the events that the limit of current permits, and the blocks that they publish.
 func (s *scheduler) releaseTokens(current *sequence) {
-	count := min(len(current.events), max(current.limit-current.length, 0))
-	for _, event := range current.events[:count] {
+	for ; len(current.events) > 0 && current.length < current.limit; current.events = current.events[1:] {
+		event := current.events[0]
 		event.ID = current.id
 		s.events = append(s.events, event)
+		current.length += 1 + len(event.Preceding)
 	}
-	current.events, current.length = current.events[count:], current.length+count
 	if current.phase >= phaseGenerating {
 		if err := current.appendPlaceholders(); err != nil {
 			s.closeSequence(current, err)

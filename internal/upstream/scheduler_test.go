@@ -11,7 +11,6 @@ import (
 	"time"
 
 	"github.com/caldera-inference/tandem/engine"
-	"github.com/caldera-inference/tandem/internal/testtools/knownissue"
 	"github.com/caldera-inference/tandem/internal/upstream"
 	"github.com/caldera-inference/tandem/internal/upstream/mockserver"
 )
@@ -102,25 +101,26 @@ func TestLargeOutputIsDividedAmongTokens(t *testing.T) {
 	})
 }
 
-// A continuation must never succeed with a part of the chunk's output.
-func TestTurnContinuesInsideLargeChunk(t *testing.T) {
-	for name, chunk := range map[string]upstream.Chunk{
-		"large output": {Tokens: make([]uint32, 9), Text: make([]byte, 2*engine.MaxTextSize)},
-		"many tokens":  {Tokens: make([]uint32, upstream.MaxChunkTokens+2)},
+func TestTurnContinuesAroundLargeChunk(t *testing.T) {
+	for _, chunk := range []upstream.Chunk{
+		{Tokens: make([]uint32, 9), Text: []byte(strings.Repeat("a", 2*engine.MaxTextSize))},
+		{Tokens: make([]uint32, 900), Text: []byte("a")},
 	} {
 		synctest.Test(t, func(t *testing.T) {
 			node := startStubNode(t, 0, replayChunks(chunk, upstream.Chunk{Tokens: []uint32{1}, Finish: engine.FinishStop}))
-			expected, err := node.finishTurn(newTurn(10, 999), nil)
-			mustSucceed(t, err)
-			var violations []string
-			if actual, err := node.finishTurn(newTurn(10, 999), expected[:1]); err != nil {
-				violations = append(violations, name+": "+err.Error())
-			} else if describeOutput(actual) != describeOutput(expected) {
-				violations = append(violations, name+": the output has changed")
-			}
-			knownissue.Issue{Violation: "too large to be saved at once$"}.CheckViolations(t, violations...)
+			node.checkContinuations(newTurn(10, 999), fmt.Sprintf("%d tokens, text %s, deltas [], finish 1", len(chunk.Tokens)+1, chunk.Text))
 		})
 	}
+}
+
+// A parser may withhold a whole tool call, and release it with the turn's last token.
+func TestLastTokenReleasesLargeOutput(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		text := strings.Repeat("a", 2*engine.MaxTextSize)
+		chunks := slices.Repeat([]upstream.Chunk{{Tokens: make([]uint32, 50)}}, 19)
+		node := startStubNode(t, 0, replayChunks(append(chunks, upstream.Chunk{Tokens: []uint32{1}, Text: []byte(text), Finish: engine.FinishStop})...))
+		node.checkContinuations(newTurn(10, 999), "951 tokens, text "+text+", deltas [], finish 1")
+	})
 }
 
 func TestOnlyTheFirstPrefillIsReported(t *testing.T) {

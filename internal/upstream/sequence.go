@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"math"
-	"slices"
 	"time"
 
 	"github.com/caldera-inference/tandem/engine"
@@ -39,11 +38,11 @@ type sequence struct {
 	isResumed bool
 	// The context has length tokens, and may grow to limit.
 	length, limit int
-	// events are the tokens that wait for a higher limit.
+	// events are the chunks that wait for a higher limit.
 	events []engine.Event
 }
 
-// newSequence returns the sequence for command, with the events that complete an interrupted chunk.
+// newSequence returns the sequence for command.
 func (e *Engine) newSequence(command engine.Command) (*sequence, error) {
 	start := command.Sequence
 	parameters, err := engine.DecodeParameters(start.Parameters)
@@ -59,26 +58,13 @@ func (e *Engine) newSequence(command engine.Command) (*sequence, error) {
 	if start.MaxTokens > 0 {
 		s.encoder.remainingCount = max(start.MaxTokens-outputCount, 1)
 	}
-	var rest Chunk
-	if s.isResumed { // The state of a new turn is that of an earlier one.
-		state, err := decodeCheckpoint(start.State)
-		if err == nil {
-			rest, err = state.restoreChunk(s.encoder.remainingCount)
-		}
-		if err == nil {
-			s.events, err = s.encoder.addChunk(rest)
-		}
-		if err != nil {
-			return nil, err
-		}
-	}
-	if s.encoder.isFinished {
-		s.phase = phaseComplete
-	}
 	s.request = &Request{
 		Model: start.Model, Seed: uint32((start.Seed ^ start.Seed>>32 + uint64(outputCount)) & math.MaxInt32), Parameters: parameters,
-		IsRaw: start.IsRaw, Tokens: append(slices.Clip(start.Tokens), rest.Tokens...), OutputStart: start.OutputStart,
-		CacheScope: start.CacheScope, MaxTokens: s.encoder.remainingCount, State: rest.State,
+		IsRaw: start.IsRaw, Tokens: start.Tokens, OutputStart: start.OutputStart,
+		CacheScope: start.CacheScope, MaxTokens: s.encoder.remainingCount,
+	}
+	if s.isResumed { // The state of a new turn is that of an earlier one.
+		s.request.State = start.State
 	}
 	return s, nil
 }

@@ -171,6 +171,29 @@ func TestMockServerCrash(t *testing.T) {
 	startCluster(t, startMockServers(t, 3)).checkFaults([]turnCase{turnCases[2], stopCase}, faults[:1])
 }
 
+// Control tokens have no text, so each run of them is one group, which far exceeds the sequence's limit.
+func TestLargeGroupsSurviveNodeCrash(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
+	t.Parallel()
+	const runCount, runLength = 4, 3000
+	part := strings.Repeat("a", faultEventCount)
+	getAnswer := func(string) string { return strings.Repeat(part+strings.Repeat("<|im_start|>", runLength), runCount) }
+	c := startCluster(t, []server{mockServer{mockserver.Start(t, mockserver.Config{GetAnswer: getAnswer})}})
+	body := object{"model": c.model, "messages": newQuestion("Hello"), "max_tokens": 16_000, "stream_options": object{"include_usage": true}}
+	var owner *cluster.Member
+	result, err := readAnswer(t.Context(), c.url+"/v1/chat/completions", body, func(partial *answer) {
+		if len(partial.output) > len(part) && owner == nil {
+			if owner = c.getOwner(partial.getSessionID()); owner != nil {
+				mustSucceed(t, c.Signal(owner, syscall.SIGKILL))
+			}
+		}
+	})
+	mustSucceed(t, err)
+	if expected := runCount*(len(part)+runLength) + 1; result.output != strings.Repeat(part, runCount) || result.countOutputTokens() != expected {
+		t.Errorf("got %q in %d tokens, expected %d letters in %d", result.output, result.countOutputTokens(), runCount*len(part), expected)
+	}
+}
+
 func TestMockServerFaults(t *testing.T) {
 	longtest.SkipUnlessEnabled(t)
 	t.Parallel()

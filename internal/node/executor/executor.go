@@ -123,7 +123,9 @@ func appendOutput(buffer []generation.Output, output generation.Output, memory *
 		return append(buffer, output)
 	}
 	if output.Kind == engine.EventToken {
-		memory.RecordToken()
+		for range 1 + len(output.Preceding) {
+			memory.RecordToken()
+		}
 	}
 	output.Blocks = memory.PublishBlocks()
 	buffer = append(buffer, output)
@@ -148,6 +150,11 @@ func (e *Executor) appendClose(buffer []generation.Output, output generation.Out
 }
 
 func (e *Executor) validateToken(event *engine.Event) error {
+	for index := range event.Preceding {
+		if err := e.validateToken(&event.Preceding[index]); err != nil {
+			return err
+		}
+	}
 	textSize, isValid := len(event.Text), utf8.Valid(event.Text)
 	for _, delta := range event.Deltas {
 		textSize += 1 + len(delta.Text)

@@ -97,6 +97,7 @@ func TestFailedEventPublishesNoBlock(t *testing.T) {
 		"many empty deltas": {engine.Event{Kind: engine.EventToken, Deltas: make([]engine.Delta, engine.MaxTextSize+1)}, false},
 		"partial character": {engine.Event{Kind: engine.EventToken, Text: []byte("漢")[:2]}, false},
 		"invalid delta":     {engine.Event{Kind: engine.EventToken, Deltas: []engine.Delta{{Text: []byte{0xff}}, {}}}, false},
+		"invalid preceding": {engine.Event{Kind: engine.EventToken, Preceding: []engine.Event{{Text: []byte{0xff}}}}, false},
 		"large state":       {engine.Event{Kind: engine.EventToken, State: make([]byte, stateSize+1)}, false},
 		"engine error":      {engine.Event{Kind: engine.EventClosed, Err: errors.New("injected failure")}, false},
 	} {

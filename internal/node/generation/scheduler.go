@@ -263,6 +263,7 @@ func (s *Scheduler) applyOutput(sequence *Sequence, output *Output) error {
 		if sequence.length > sequence.limit {
 			return fmt.Errorf("the engine generated token %d beyond the limit of %d", sequence.length, sequence.limit)
 		}
+		sequence.length += len(output.Preceding)
 	}
 	return output.Err
 }

@@ -117,7 +117,7 @@ func TestReplayThatFallsBehindWaitsForTheEnd(t *testing.T) {
 	const chunkCount = 5
 	var actual upstream.Chunk
 	r, replayCount := newTestReplay(t, actual.Append)
-	tokens := slices.Repeat([]uint32{1}, upstream.MaxChunkTokens+1)
+	tokens := slices.Repeat([]uint32{1}, maxBatchTokens+1)
 	for index := range chunkCount {
 		r.nextAt = time.Time{}
 		if err := r.addChunk(t.Context(), upstream.Chunk{Tokens: tokens}, index == chunkCount-1); err != nil {

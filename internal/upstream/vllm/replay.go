@@ -16,6 +16,8 @@ const (
 	// replayPauseFactor times the duration of a replay passes before the turn's next one.
 	// A replay costs the server's only interpreter about 0.1 ms for each token of the turn.
 	replayPauseFactor = 4
+	// maxBatchTokens is the size of a batch above which the replays have fallen behind the stream.
+	maxBatchTokens = 100
 	// decoderContextTokens covers a character that is split over several tokens, and the space before a word.
 	decoderContextTokens = 8
 )
@@ -107,7 +109,7 @@ func (r *replay) addChunk(ctx context.Context, chunk upstream.Chunk, isLast bool
 		}
 	} else {
 		// Replays that cannot keep up would only slow the server further. One at the end of the turn suffices.
-		r.gate.isHolding = r.gate.isHolding || len(replayed.Tokens) > upstream.MaxChunkTokens
+		r.gate.isHolding = r.gate.isHolding || len(replayed.Tokens) > maxBatchTokens
 		r.gate.addChunk(replayed, isLast)
 	}
 	r.batch = nil

@@ -10,18 +10,19 @@ import (
 // A turn's done event bills it, so a turn that runs ahead of its claim stops before its last token. That token is in
 // no log, so a successor generates it again.
 
-// CanWithholdLastToken reports whether WithholdLastToken can tell the running turn's last token, and loses at most one block.
+// CanWithholdLastToken reports whether WithholdLastToken can tell the running turn's last token, and loses only its blocks.
 func (r *Runner) CanWithholdLastToken() bool {
 	return !r.log.HasStopStrings() && !r.services.Settings.HasSnapshots()
 }
 
 // WithholdLastToken keeps output for ReleaseLastToken, and reports true, if it would end the turn.
 func (r *Runner) WithholdLastToken(output *generation.Output) bool {
-	isLast := output.Finish != engine.FinishNone || r.log.CountRemainingTokens() == 1
+	isLast := output.Finish != engine.FinishNone || r.log.CountRemainingTokens() <= 1+len(output.Preceding)
 	if output.Kind != engine.EventToken || !r.IsOpen() || !isLast || !r.CanWithholdLastToken() {
 		return false
 	}
 	token := &engine.Event{Token: output.Token, Text: slices.Clone(output.Text), State: slices.Clone(output.State), Finish: output.Finish}
+	token.Preceding, token.PrefilledTokens = output.Preceding, output.PrefilledTokens
 	for _, delta := range output.Deltas {
 		token.Deltas = append(token.Deltas, engine.Delta{Kind: delta.Kind, Text: slices.Clone(delta.Text)})
 	}
@@ -37,6 +38,5 @@ func (r *Runner) ReleaseLastToken() bool {
 	if token == nil {
 		return false
 	}
-	r.appendToken(&generation.Output{Event: *token})
-	return r.finishAfterToken(token.Finish) == OutcomeFinished
+	return r.finishAfterToken(r.appendTokens(token)) == OutcomeFinished
 }

@@ -37,8 +37,9 @@ func (r *Runner) HandleOutput(output *generation.Output, err error) Outcome {
 		err = mismatch
 	}
 	isToken := err == nil && output.Kind == engine.EventToken && r.IsOpen()
+	var finish engine.Finish
 	if isToken {
-		r.appendToken(output)
+		finish = r.appendTokens(&output.Event)
 	}
 	if len(output.Blocks) > 0 && mismatch == nil {
 		r.storeBlocks(output.Blocks)
@@ -58,7 +59,7 @@ func (r *Runner) HandleOutput(output *generation.Output, err error) Outcome {
 	if !isToken {
 		return OutcomePrefill
 	}
-	return r.finishAfterToken(output.Finish)
+	return r.finishAfterToken(finish)
 }
 
 // finishAfterToken ends the turn if its newest token, which has finish, is its last.
@@ -68,7 +69,7 @@ func (r *Runner) finishAfterToken(finish engine.Finish) Outcome {
 		r.FinishTurn(wire.FinishToolCalls)
 	case finish != engine.FinishNone || r.log.HasStopString():
 		r.FinishTurn(wire.FinishStop)
-	case r.log.CountRemainingTokens() == 0 || r.log.IsFull():
+	case r.hasReachedLimit():
 		r.FinishTurn(wire.FinishLength)
 	default:
 		return OutcomeToken
@@ -76,7 +77,22 @@ func (r *Runner) finishAfterToken(finish engine.Finish) Outcome {
 	return OutcomeFinished
 }
 
-func (r *Runner) appendToken(output *generation.Output) {
+// appendTokens appends the tokens of event up to the end of the turn, and returns the Finish of the last appended one.
+// No Append falls between them, so a successor has all or none.
+func (r *Runner) appendTokens(event *engine.Event) engine.Finish {
+	for index := range event.Preceding {
+		r.appendToken(&event.Preceding[index])
+		if r.log.HasStopString() || r.hasReachedLimit() {
+			return engine.FinishNone
+		}
+	}
+	r.appendToken(event)
+	return event.Finish
+}
+
+func (r *Runner) hasReachedLimit() bool { return r.log.CountRemainingTokens() == 0 || r.log.IsFull() }
+
+func (r *Runner) appendToken(output *engine.Event) {
 	if output.PrefilledTokens > 0 {
 		turn := r.log.GetLastTurn()
 		if cachedCount := max(turn.InputTokens-output.PrefilledTokens, 0); cachedCount < turn.CachedTokens {

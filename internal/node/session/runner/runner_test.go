@@ -82,6 +82,45 @@ func TestTurnEndsWithItsReason(t *testing.T) {
 	}
 }
 
+// newGroup returns an event of tokenCount tokens.
+func newGroup(tokenCount int, finish engine.Finish) engine.Event {
+	group := token
+	group.Preceding, group.Finish = slices.Repeat([]engine.Event{{Kind: engine.EventToken}}, tokenCount-1), finish
+	return group
+}
+
+func TestGroupIsAppendedAtOnce(t *testing.T) {
+	for _, test := range []struct {
+		group    engine.Event
+		expected wire.Done
+	}{
+		{newGroup(2, engine.FinishNone), wire.Done{OutputTokens: 2}},
+		{newGroup(2, engine.FinishStop), wire.Done{OutputTokens: 2, Reason: wire.FinishStop}},
+		{newGroup(3, engine.FinishNone), wire.Done{OutputTokens: 3, Reason: wire.FinishLength}},
+		{newGroup(40, engine.FinishStop), wire.Done{OutputTokens: 3, Reason: wire.FinishLength}},
+	} {
+		for _, isAheadOfClaim := range []bool{false, true} {
+			f := newFixture(nodetest.NewNode(1))
+			nodetest.RequireEqual(t, "phase", f.runner.Reconcile(false, true), PhaseRunning)
+			f.runner.SetCeiling(321)
+			if isAheadOfClaim && f.runner.WithholdLastToken(&generation.Output{Event: test.group}) {
+				nodetest.RequireEqual(t, "output tokens of a withheld group", f.Log.CountOutputTokens(), 0)
+				nodetest.RequireEqual(t, "result of ReleaseLastToken", f.runner.ReleaseLastToken(), true)
+			} else {
+				f.emitEvent(test.group, 0, (321+len(test.group.Preceding))/nodetest.TokensPerBlock)
+				nodetest.RequireEqual(t, "turn has ended ahead of its claim", isAheadOfClaim && !f.Log.IsRunning(), false)
+			}
+			actual := wire.Done{OutputTokens: f.Log.CountOutputTokens()}
+			if f.Log.IsRunning() {
+				nodetest.RequireEqual(t, "state", f.runner.GetState(), token.State)
+			} else {
+				actual.Reason = f.Log.ReadDone(f.Log.GetLastTurn()).Reason
+			}
+			nodetest.RequireEqual(t, "result", actual, test.expected)
+		}
+	}
+}
+
 func TestCancelledTurnKeepsLateBlocksButNoToken(t *testing.T) {
 	f := newFixture(nodetest.NewNode(1))
 	f.requirePhase(t, PhaseRunning)
