@@ -31,6 +31,7 @@ type Engine struct {
 	model    *llamacpp.Model
 	context  *llamacpp.Context
 	renderer *prompt.Renderer
+	formats  prompt.ForeignFormats
 	turns    *turn.Factory
 	commands *queue.Queue[engine.Command]
 }
@@ -64,6 +65,7 @@ func Open(config Config) (*Engine, error) {
 	}
 	tokens := model.ReadVocabulary()
 	template := model.GetMetadata("tokenizer.chat_template")
+	renderer := prompt.NewRenderer(tokens, template, options.SlotTokens)
 	return &Engine{
 		info: engine.Info{
 			Models:           []string{strings.TrimSuffix(filepath.Base(config.ModelPath), filepath.Ext(config.ModelPath))},
@@ -78,7 +80,8 @@ func Open(config Config) (*Engine, error) {
 		},
 		model:    model,
 		context:  modelContext,
-		renderer: prompt.NewRenderer(tokens, template, options.SlotTokens),
+		renderer: renderer,
+		formats:  renderer.FindForeignFormats(template),
 		turns:    turn.NewFactory(tokens, template),
 		commands: queue.New[engine.Command](),
 	}, nil
@@ -97,6 +100,9 @@ func (e *Engine) Info() engine.Info {
 
 // Render implements engine.Engine.
 func (e *Engine) Render(ctx context.Context, input engine.Input) ([]uint32, error) {
+	if err := e.formats.CheckInput(input); err != nil {
+		return nil, err
+	}
 	tokens, err := e.renderer.Render(input)
 	if err == nil {
 		_, err = e.turns.NewTurn(ctx, input.Parameters, 0, 0, tokens, nil)

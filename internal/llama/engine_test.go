@@ -80,6 +80,22 @@ func TestUnsupportedSetupGetsAdvice(t *testing.T) {
 	}
 }
 
+func TestForeignMarkupIsRefused(t *testing.T) {
+	messages := []engine.Message{{Role: engine.RoleUser, Text: "Hello"}}
+	inputs := []engine.Input{
+		{Text: "Hello", IsRaw: true}, {Messages: messages}, {Messages: messages, Parameters: engine.Parameters{Tools: []engine.Tool{{Name: "f"}}}},
+	}
+	for markup, acceptedCount := range map[string]int{"[THINK]": 1, "tools [TOOL_CALLS]": 2, "tools <tool_call>": 3} {
+		template := "{# " + markup + " #}{% for m in messages %}{{ m.content }}{% endfor %}"
+		subject := openEngine(t, quantizeModel(t, "Q8_0", "--override-kv", "tokenizer.chat_template=str:"+template), tuning.Options{ThreadCount: 1})
+		for index, input := range inputs {
+			if _, err := subject.Render(t.Context(), input); index < acceptedCount && err != nil || index >= acceptedCount && !errors.Is(err, engine.ErrInvalidInput) {
+				t.Errorf("with %s, input %d has the error %v, expected only the first %d to be accepted", markup, index, err, acceptedCount)
+			}
+		}
+	}
+}
+
 func TestOverwrittenWeightsStopTheEngine(t *testing.T) {
 	path := quantizeModel(t, "Q8_0")
 	subject := openEngine(t, path, tuning.Options{ThreadCount: 1})

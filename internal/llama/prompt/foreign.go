@@ -59,10 +59,10 @@ func (f ForeignFormats) CheckInput(input engine.Input) error {
 	case len(input.Messages) == 0:
 		return nil
 	case f.AnswerMarkup != "":
-		return fmt.Errorf("%w: this model's chat template marks reasoning or answers with %q, which Tandem cannot parse with llama-server; use /v1/completions, or serve the model with vLLM or SGLang",
+		return fmt.Errorf("%w: this model's chat template marks reasoning or answers with %q, which Tandem cannot parse with llama.cpp; use /v1/completions, or serve the model with vLLM or SGLang behind --upstream",
 			engine.ErrInvalidInput, f.AnswerMarkup)
 	case f.HasToolCalls && len(parameters.Tools) > 0 && parameters.ToolChoice != engine.ToolChoiceNone && parameters.ToolChoice != engine.ToolChoiceRequired:
-		return fmt.Errorf("%w: this model's chat template has another format for tool calls than %s, which Tandem cannot parse with llama-server; require a call with tool_choice, or serve the model with vLLM or SGLang",
+		return fmt.Errorf("%w: this model's chat template has another format for tool calls than %s, which Tandem cannot parse with llama.cpp; require a call with tool_choice, or serve the model with vLLM or SGLang behind --upstream",
 			engine.ErrInvalidInput, vocabulary.CallStart)
 	default:
 		return nil
