@@ -240,6 +240,8 @@ type Sequence struct {
 	// CacheScope identifies the tenant and the request's cache_salt. An engine with a prefix cache of its own
 	// must share it only among sequences with equal scopes, or a prefill's duration reveals another's prompt.
 	CacheScope string
+	// IsDefaultScope reports that the request has neither a tenant nor a cache_salt. An engine process does not get it.
+	IsDefaultScope bool
 }
 
 // Blocks is the block memory of one sequence. The node owns it, and it is valid

@@ -22,6 +22,10 @@ type Config struct {
 	SilenceTimeout time.Duration
 	// ProgressTimeout is that of engine.Info. A prefill extends it.
 	ProgressTimeout time.Duration
+	// SharesCache lets all scopes use a prompt cache that the server cannot divide. It saves their later turns the prefill of
+	// the whole context, but a prefill's duration then confirms a guess of another's prompt. Set it for tenants who trust
+	// each other; see journal/upstream-cache.md.
+	SharesCache bool
 	// Drivers is indexed by Model.OwnedBy.
 	Drivers map[string]func(*Client) Driver
 	Logger  *slog.Logger

@@ -64,6 +64,8 @@ type Request struct {
 	Tokens      []uint32
 	OutputStart int
 	CacheScope  string
+	// MayShareCache permits a server that cannot apply CacheScope to reuse the prefix of any other request.
+	MayShareCache bool
 	// MaxTokens is the positive number of tokens that may follow Tokens.
 	MaxTokens int
 	// State is that of the last saved chunk with tokens, and empty in a new turn.

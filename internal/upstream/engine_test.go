@@ -88,6 +88,24 @@ func TestOutputOutsideTheSchemaIsNotDelivered(t *testing.T) {
 	}
 }
 
+func TestOnlyTheDefaultScopeUsesAnUndividedCache(t *testing.T) {
+	t.Parallel()
+	for _, test := range []struct{ isDefaultScope, sharesCache bool }{{false, false}, {true, false}, {false, true}} {
+		server := startAnsweringServer(t, "a")
+		config := newConfig(server.URL)
+		config.SharesCache = test.sharesCache
+		node := startNode(t, config)
+		turn := node.renderTurn(engine.Parameters{}, 99)
+		turn.IsDefaultScope = test.isDefaultScope
+		_, err := node.finishTurn(turn, nil)
+		mustSucceed(t, err)
+		requests, _ := server.ListRequests()
+		if usesCache := requests[0].UsesCache; (usesCache == nil) != (test.isDefaultScope || test.sharesCache) || usesCache != nil && *usesCache {
+			t.Errorf("%+v: the request is %+v", test, requests[0])
+		}
+	}
+}
+
 func TestTextNeverBecomesAControlToken(t *testing.T) {
 	t.Parallel()
 	node := startNode(t, newConfig(startAnsweringServer(t, "").URL))

@@ -61,7 +61,7 @@ func (e *Engine) newSequence(command engine.Command) (*sequence, error) {
 	s.request = &Request{
 		Model: start.Model, Seed: uint32((start.Seed ^ start.Seed>>32 + uint64(outputCount)) & math.MaxInt32), Parameters: parameters,
 		IsRaw: start.IsRaw, Tokens: start.Tokens, OutputStart: start.OutputStart,
-		CacheScope: start.CacheScope, MaxTokens: s.encoder.remainingCount,
+		CacheScope: start.CacheScope, MayShareCache: start.IsDefaultScope || e.config.SharesCache, MaxTokens: s.encoder.remainingCount,
 	}
 	if s.isResumed { // The state of a new turn is that of an earlier one.
 		s.request.State = start.State

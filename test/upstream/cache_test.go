@@ -6,7 +6,6 @@ import (
 	"testing"
 
 	"github.com/caldera-inference/tandem/internal/llama/llamatest"
-	"github.com/caldera-inference/tandem/internal/testtools/knownissue"
 )
 
 // sendCachedPrompt returns the cached_tokens of a long prompt that is the same in each call.
@@ -22,12 +21,12 @@ func (c *testCluster) sendCachedPrompt(salt string) int {
 
 func TestLlamaServerDecidesCachedTokens(t *testing.T) {
 	t.Parallel()
-	cached := startCluster(t, startLlamaServers(t, 1, llamatest.RandomModel))
+	cached := startCluster(t, startLlamaServers(t, 1, llamatest.RandomModel), "--upstream-shared-cache")
 	waitUntil(t, "a repeated prompt has cached tokens", func() bool { return cached.sendCachedPrompt("a") > 0 })
 	if count := cached.sendCachedPrompt("b"); count > 0 {
 		t.Errorf("the usage reveals %d cached tokens of another cache_salt", count)
 	}
-	uncached := startCluster(t, startLlamaServers(t, 1, llamatest.RandomModel, "--no-cache-prompt"))
+	uncached := startCluster(t, startLlamaServers(t, 1, llamatest.RandomModel, "--no-cache-prompt"), "--upstream-shared-cache")
 	for range 10 {
 		if count := uncached.sendCachedPrompt("a"); count > 0 {
 			t.Fatalf("the usage has %d cached tokens, although the server has no cache", count)
@@ -45,9 +44,8 @@ func TestLlamaServerSeparatesCacheScopes(t *testing.T) {
 		c.sendCachedPrompt(fmt.Sprint(index))
 		prefilledCounts[index] = fetchMetric(t, servers[0].getURL(), "llamacpp:prompt_tokens_total")
 	}
-	var violations []string
 	if first, second := prefilledCounts[0], prefilledCounts[1]-prefilledCounts[0]; second < first {
-		violations = append(violations, fmt.Sprintf("the second scope has prefilled %v of %v tokens", second, first))
+		t.Errorf("the second scope has prefilled %v of %v tokens", second, first)
 	}
-	knownissue.Issue{Violation: "^the second scope has prefilled"}.CheckViolations(t, violations...)
+	waitUntil(t, "a repeated prompt without a scope has cached tokens", func() bool { return c.sendCachedPrompt("") > 0 })
 }

@@ -99,6 +99,12 @@ func (c *Context) ComputeCacheScope() string {
 	return fmt.Sprintf("%x", c.log.GetCacheSalt().ToggleKey(c.computeRootKey()))
 }
 
+// IsDefaultScope returns the session's engine.Sequence.IsDefaultScope.
+func (c *Context) IsDefaultScope() bool {
+	tenantName, _ := tenant.SplitKey(c.key)
+	return tenantName == "" && c.log.GetCacheSalt() == 0
+}
+
 func (c *Context) computeRootKey() wire.BlockKey {
 	tenantName, _ := tenant.SplitKey(c.key)
 	return blockindex.ComputeRootKey(tenantName, c.log.GetModel(), c.manager.settings.Self.Fingerprint)

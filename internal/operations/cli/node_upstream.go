@@ -27,6 +27,7 @@ func addUpstreamFlags(set *pflag.FlagSet, config *upstream.Config) {
 	set.Var(new(flags.List), "upstream", "URL of a running inference server to protect, in place of the fake engine")
 	set.Var((*flags.Path)(&config.KeyPath), "upstream-key-file", "file with the API key of the --upstream server")
 	set.Var((*flags.Path)(&config.AuthorityPath), "upstream-ca", "PEM file with the authorities of the --upstream server's certificate (default: the system's)")
+	set.BoolVar(&config.SharesCache, "upstream-shared-cache", false, "let requests with an API key or a cache_salt use llama-server's one prompt cache, whose timing reveals other tenants' prompts")
 	set.DurationVar(&config.SilenceTimeout, "upstream-timeout", upstream.DefaultSilenceTimeout, "time without output or a reply to a health check after which the --upstream server has failed")
 }
 

@@ -45,6 +45,8 @@ type completionRequest struct {
 	PresencePenalty   float64  `json:"presence_penalty"`
 	IsStreamed        bool     `json:"stream"`
 	ReportsProgress   bool     `json:"return_progress"`
+	// UsesCache is nil for the server's own setting.
+	UsesCache *bool `json:"cache_prompt,omitempty"`
 	// FinalFields keeps the whole prompt out of the last event.
 	FinalFields []string `json:"response_fields"`
 }
@@ -105,7 +107,7 @@ func (d *driver) Generate(ctx context.Context, request *upstream.Request, emit f
 		RepetitionPenalty: getFactor(parameters.RepetitionPenalty), FrequencyPenalty: parameters.FrequencyPenalty, PresencePenalty: parameters.PresencePenalty,
 		MaxTokens: g.remainingCount, Parser: emptyParser, IsStreamed: true, ReportsProgress: true, FinalFields: []string{"stop_type", "tokens_predicted"},
 	}
-	hasOverflowSlot := false
+	hasOverflowSlot, isPromptCached := false, false
 	defer func() {
 		if hasOverflowSlot {
 			<-d.overflowSlot
@@ -113,6 +115,9 @@ func (d *driver) Generate(ctx context.Context, request *upstream.Request, emit f
 	}()
 	for futileCount := 0; futileCount < maxFutileCount; futileCount++ {
 		body.Prompt, g.generatedCount, g.pending = g.tokens, 0, nil
+		if body.UsesCache = nil; !request.MayShareCache && !isPromptCached {
+			body.UsesCache = new(false)
+		}
 		if body.Grammar, err = g.turn.FormatGBNF(ctx); err != nil {
 			return err
 		}
@@ -120,6 +125,7 @@ func (d *driver) Generate(ctx context.Context, request *upstream.Request, emit f
 		if !errors.Is(err, errRestart) && !isOverflow(err) || g.isComplete() {
 			return err
 		}
+		isPromptCached = !isOverflow(err) // The turn's own last request has computed it, so a hit reveals nothing.
 		if isOverflow(err) && !hasOverflowSlot {
 			if hasOverflowSlot = d.acquireOverflowSlot(ctx, emit); !hasOverflowSlot {
 				return ctx.Err()

@@ -47,6 +47,7 @@ type Request struct {
 	Prompt    []uint32 `json:"prompt"`
 	MaxTokens int      `json:"n_predict"`
 	Grammar   string   `json:"grammar"`
+	UsesCache *bool    `json:"cache_prompt"`
 }
 
 // Server is safe for concurrent use.

@@ -206,7 +206,7 @@ func (r *Runner) startSequence() {
 	start := &engine.Sequence{
 		Model: log.GetModel(), Seed: request.Seed, Parameters: log.ReadParameters(turn), IsRaw: request.PromptForm.IsRaw(),
 		Tokens: log.ShareTokens(), OutputStart: turn.OutputStart, MaxTokens: turn.MaxTokens, State: slices.Clone(r.state),
-		IsRebuild: reusedCount < log.CountSettledBlocks(), CacheScope: r.blocks.ComputeCacheScope(),
+		IsRebuild: reusedCount < log.CountSettledBlocks(), CacheScope: r.blocks.ComputeCacheScope(), IsDefaultScope: r.blocks.IsDefaultScope(),
 	}
 	snapshotHandles, givenCount := r.prepareRestore(start)
 	if !turn.HasStarted {

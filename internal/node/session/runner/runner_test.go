@@ -188,12 +188,13 @@ func TestThirdFailureWithoutProgressEndsTheSession(t *testing.T) {
 
 func TestCacheScopeIdentifiesTenantAndSalt(t *testing.T) {
 	n, scopes := nodetest.NewNode(1), map[string]int{}
-	for _, key := range []string{"a/1", "a/2", "b/1"} {
+	for _, key := range []string{"a/1", "a/2", "b/1", "/1"} {
 		for _, salt := range []wire.CacheSalt{0, 1} {
 			s := n.AddSession(key, wire.RoleOwner)
 			s.Log.AppendEntry(&wire.Entry{Kind: wire.EntryTurn, Turn: &wire.Turn{MaxTokens: 1, CacheSalt: salt}})
 			scopes[s.Blocks.ComputeCacheScope()]++
+			nodetest.RequireEqual(t, fmt.Sprintf("IsDefaultScope of %s with salt %d", key, salt), s.Blocks.IsDefaultScope(), key == "/1" && salt == 0)
 		}
 	}
-	nodetest.RequireEqual(t, "sessions of each scope", slices.Sorted(maps.Values(scopes)), []int{1, 1, 2, 2})
+	nodetest.RequireEqual(t, "sessions of each scope", slices.Sorted(maps.Values(scopes)), []int{1, 1, 1, 1, 2, 2})
 }
