@@ -13,7 +13,7 @@ Only an engine that declares `needs_pacing` is paced. A declaration passes throu
 | Count the delivered tokens | Not built. A saturated link lowers that rate, so it would admit more streams the fuller the link is. |
 | Keep the last rate while idle | Not built. After one fast stream, a node could refuse everything and never measure again. |
 | Pace streams at their share of the link | Not built. Pacing grants two tokens a round trip, which slows an engine with steps of several. |
-| **Decay to 40 tokens a second, and always admit one stream** | An idle node admits what it did before. On a link for over 20 streams at that rate, an engine of 400 tokens a second is refused before its eighth (`TestLinkIsSizedByTheEnginesRate`). |
+| **Decay to 40 tokens a second, and always admit one stream** | An idle node admits what it did before. On a simulated link for over 20 streams at that rate, an engine of 200 tokens a second gets at most six (`TestLinkIsSizedByTheEnginesRate`). |
 
 A burst on an idle node can admit more than the link carries at the engine's speed. New blocks normally precede inputs and repairs, which those streams would starve. So while a node's streams exceed its budget, their blocks get the priority of inputs, as those of the unpaced fake engine do. Ten simultaneous streams on three nodes with that link and engine all got their first token within 2.8 s, and paused for at most 0.35 s through a node's crash (measured once, on a busy machine).
 

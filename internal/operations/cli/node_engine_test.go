@@ -4,19 +4,16 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"maps"
-	"math"
 	"net"
 	"net/http"
 	"os"
 	"path/filepath"
-	"slices"
+	"regexp"
 	"strings"
 	"syscall"
 	"testing"
 	"time"
 
-	"github.com/caldera-inference/tandem/client"
 	"github.com/caldera-inference/tandem/engine"
 	"github.com/caldera-inference/tandem/engine/fake"
 	"github.com/caldera-inference/tandem/engine/remote"
@@ -33,7 +30,7 @@ const (
 )
 
 // timedEngine is the fake engine with the behavior of a real one: it needs no pacing, because
-// each step takes stepDuration for a token.
+// each event takes stepDuration.
 type timedEngine struct {
 	engine.Engine
 	stepDuration time.Duration
@@ -41,18 +38,16 @@ type timedEngine struct {
 
 func (e timedEngine) Info() engine.Info {
 	info := e.Engine.Info()
-	info.NeedsPacing = false
+	info.NeedsPacing, info.ProgressTimeout = false, commandTimeout
 	return info
 }
 
 func (e timedEngine) Run(ctx context.Context, emit func([]engine.Event)) error {
 	return e.Engine.Run(ctx, func(events []engine.Event) {
-		tokenCounts := map[engine.SequenceID]int{0: 0}
-		for _, event := range events {
-			tokenCounts[event.ID]++
+		for index := range events {
+			time.Sleep(e.stepDuration)
+			emit(events[index : index+1])
 		}
-		time.Sleep(e.stepDuration * time.Duration(slices.Max(slices.Collect(maps.Values(tokenCounts)))))
-		emit(events)
 	})
 }
 
@@ -136,47 +131,13 @@ func TestCheckEngine(t *testing.T) {
 	requireContains(t, runTandem(t, 1, "check-engine", "--engine-command=true", "--model=a.gguf"), "pass only one")
 }
 
-// startStreams starts up to maxStreamCount streams, each once the one before has tokenCount tokens. It returns the
-// refusal, if any, and the least tokens a second of those.
-func startStreams(t *testing.T, linkGbps string, stepDuration time.Duration, maxStreamCount int, tokenCount uint64) (minRate float64, refusal error) {
-	_, local := launchCluster(t, t.TempDir(), "--nodes=2", "--queue-timeout=0", "--link-gbps="+linkGbps, formatEngineFlag(t, stepDuration))
-	api, err := client.New(client.Config{Gateways: []string{local.Gateways[0].URL}, RetryTimeout: -1})
-	requireNoError(t, err)
-	minRate = math.Inf(1)
-	for range maxStreamCount {
-		start := time.Now()
-		stream, err := api.CreateSession(t.Context(), client.CreateRequest{Model: fake.Model, MaxTokens: 100_000})
-		if err != nil {
-			return minRate, err
-		}
-		hasTokens := make(chan bool)
-		go func() {
-			defer close(hasTokens)
-			for event := range stream.Events() {
-				if event.ID == tokenCount {
-					hasTokens <- true
-				}
-			}
-		}()
-		if !<-hasTokens {
-			t.Fatalf("a stream has ended before token %d", tokenCount)
-		}
-		minRate = min(minRate, float64(tokenCount)/time.Since(start).Seconds())
-	}
-	return minRate, nil
-}
-
-// TestLinkIsSizedByTheEnginesRate has a link for over 20 streams at 40 tokens a second, and for 2 at the engine's 400.
-func TestLinkIsSizedByTheEnginesRate(t *testing.T) {
+// A slow host only lowers the rate further. The simulator checks its effect on the link budget.
+func TestNodeMeasuresTheRateOfItsEngineProcess(t *testing.T) {
 	t.Parallel()
-	switch minRate, refusal := startStreams(t, "0.06", 2500*time.Microsecond, 8, 400); {
-	case refusal != nil:
-		requireContains(t, refusal.Error(), "no_capacity", "link")
-	case minRate < 80:
-		t.Skipf("this host generates %.0f tokens a second, at which the link carries all streams", minRate)
-	default:
-		t.Error("8 streams were admitted, which exceed the link budget")
-	}
+	_, local := launchCluster(t, t.TempDir(), "--nodes=2", formatEngineFlag(t, 125*time.Millisecond))
+	startStream(t, local, nil, 100_000)
+	isBelowTen := regexp.MustCompile(`(?m)^tandem_node_token_rate \d(\.\d+)?$`).MatchString
+	waitUntil(t, "the owner's rate has fallen from 40 to below 10 tokens a second", func() bool { return isBelowTen(fetchMetrics(t, local.Nodes...)) })
 }
 
 func TestNodeIsLiveButNotReadyWhileItsEngineLoads(t *testing.T) {
