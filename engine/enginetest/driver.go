@@ -19,7 +19,7 @@ import (
 const maxTurnLength = 2*maxShortInterval + 2
 
 // minEventTimeout allows for a slow test machine.
-var minEventTimeout = time.Minute
+const minEventTimeout = time.Minute
 
 // lastSequenceID is global, because an engine never sees an ID twice.
 var lastSequenceID atomic.Uint64

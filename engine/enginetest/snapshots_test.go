@@ -4,7 +4,7 @@ import (
 	"slices"
 	"strings"
 	"testing"
-	"time"
+	"testing/synctest"
 
 	"github.com/caldera-inference/tandem/engine"
 	"github.com/caldera-inference/tandem/engine/cachelayout"
@@ -99,8 +99,9 @@ func TestBackgroundExportsPass(t *testing.T) {
 	enginetest.Run(t, func(*testing.T) engine.Engine { return instance })
 }
 
-func TestWrongSnapshotsFail(t *testing.T) {
-	enginetest.SetEventTimeout(t, 200*time.Millisecond)
+func TestWrongSnapshotsFail(t *testing.T) { synctest.Test(t, checkWrongSnapshots) }
+
+func checkWrongSnapshots(t *testing.T) {
 	const wrongToken, wrongContinuation = "output ", "continued with another token"
 	for name, test := range map[string]struct {
 		changeCommand                  func(*engine.Command)

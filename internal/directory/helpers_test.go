@@ -59,12 +59,18 @@ type testClient struct {
 }
 
 func openClient(t *testing.T, endpoints ...string) *testClient {
-	client, err := Open(Config{Endpoints: endpoints, FailedRecordTTL: time.Second})
+	client, err := Open(Config{Endpoints: endpoints})
 	assertNoError(t, err)
 	client.assigned = client.endpoints[0]
 	client.preferred.Store(client.assigned)
 	t.Cleanup(client.Close)
 	return &testClient{Client: client, t: t}
+}
+
+// setFailedRecordTTL applies to the records that fail afterwards.
+func (c *testClient) setFailedRecordTTL(ttl time.Duration) {
+	c.failureLease.ttl = ttl
+	c.failureLease.invalidate()
 }
 
 func (c *testClient) getRegistration() wire.Registration {

@@ -17,8 +17,7 @@ func TestElectionKeepsExpiryOfFailedRecord(t *testing.T) {
 	client := openClient(t, coordinators.ListEndpoints()...)
 	client.registerNode(1, "a")
 	for key, ttl := range map[string]time.Duration{"t/overdue": 2 * time.Second, "t/recent": time.Hour} {
-		client.failureLease.ttl = ttl
-		client.failureLease.invalidate()
+		client.setFailedRecordTTL(ttl)
 		client.swapRecord(key, client.createRecord(key, newRecord(1, 1)).Version, newLostRecord(1))
 	}
 	coordinators[0].Stop()

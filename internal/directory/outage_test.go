@@ -116,6 +116,7 @@ func TestRestoredRecordsReadAsFailedAndExpire(t *testing.T) {
 	client.startWatch()
 	registration := client.getRegistration()
 	created := client.createRecord("t/s", newRecord(1, 1))
+	client.createRecord("t/expiring", newRecord(1, 1))
 	path := filepath.Join(t.TempDir(), "snapshot")
 	assertNoError(t, coordinator.SaveSnapshot(t.Context(), members.ListEndpoints(), nil, path))
 	for epoch := range uint64(10) {
@@ -137,8 +138,9 @@ func TestRestoredRecordsReadAsFailedAndExpire(t *testing.T) {
 	client.waitForMembers(1, 2, 3)
 
 	client.createRecord("t/new", newRecord(2, 1))
-	assertEqual(t, map[string]wire.Record{"t/s": lost, "t/new": newRecord(2, 1)}, client.scanAllRecords())
-	waitUntil(t, "the restored record expires", func() bool { return client.readRecord("t/s").Version == "" })
+	client.setFailedRecordTTL(time.Second)
+	assertEqual(t, map[string]wire.Record{"t/s": lost, "t/expiring": lost, "t/new": newRecord(2, 1)}, client.scanAllRecords())
+	waitUntil(t, "the restored record expires", func() bool { return client.readRecord("t/expiring").Version == "" })
 }
 
 func TestCloseFailsPendingAndLaterRequests(t *testing.T) {
@@ -161,20 +163,6 @@ func TestMemberConnectsToEveryEndpoint(t *testing.T) {
 	client := openClient(t, endpoints[0], startProxy(t, endpoints[0]).address)
 	client.registerNode(1, "a")
 	waitUntil(t, "the unused endpoint is connected", func() bool { return client.endpoints[1].connection.GetState() == connectivity.Ready })
-}
-
-func TestUrgentReadOutlastsTheRequestTimeout(t *testing.T) {
-	t.Parallel()
-	link := startProxy(t, coordinatortest.Start(t)[0])
-	client := openClient(t, link.address)
-	client.readRecord("t/s")
-	link.isFrozen.Store(true)
-	time.AfterFunc(requestTimeout*5/4, func() { link.isFrozen.Store(false) })
-	results := client.callOnce(wire.DirectoryRequest{Key: "t/s", Urgent: true}, wire.DirectoryRequest{Key: "t/s"})
-	assertNoError(t, results[0].Err)
-	if results[1].Err == nil {
-		t.Errorf("a read that is not urgent succeeded after more than %v", requestTimeout)
-	}
 }
 
 // etcd raises this alarm itself when its database exceeds the quota.

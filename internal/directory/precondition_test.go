@@ -51,7 +51,7 @@ func TestRegistrationInvalidatesDelayedSwap(t *testing.T) {
 	other.registerNode(2, "second")()
 	for key, precondition := range map[string]wire.Precondition{"ended": {Ended: []wire.MemberID{2}}, "all": {AllNodes: []wire.MemberID{1}}} {
 		swap := &call{DirectoryRequest: client.newFailure(key, precondition)}
-		swap.Next = newRecord(1, 2) // The lease of a failed record could expire meanwhile.
+		swap.Next = newRecord(1, 2)
 		operation, _, err := client.buildOperation(&swap.DirectoryRequest)
 		assertNoError(t, err)
 		operations, results := []*pb.RequestOp{operation}, make([]wire.DirectoryResult, 1)

@@ -32,7 +32,7 @@ func (d *delayedKV) Txn(ctx context.Context, request *pb.TxnRequest, _ ...grpc.C
 	d.batchSizes = append(d.batchSizes, len(request.Success))
 	d.mutex.Unlock()
 	sleepFor(ctx, d.latency)
-	return &pb.TxnResponse{Responses: make([]*pb.ResponseOp, len(request.Success))}, nil
+	return &pb.TxnResponse{Responses: make([]*pb.ResponseOp, len(request.Success))}, ctx.Err()
 }
 
 func (d *delayedKV) Range(ctx context.Context, _ *pb.RangeRequest, _ ...grpc.CallOption) (*pb.RangeResponse, error) {
@@ -49,6 +49,18 @@ func TestSwapAfterASlowReadSendsNoProbe(t *testing.T) {
 			assertNoError(t, client.callOnce(wire.DirectoryRequest{Action: action, Key: "t/s", Urgent: true})[0].Err)
 		}
 		assertEqual(t, 0, etcd.probeCount.Load())
+	})
+}
+
+func TestUrgentReadOutlastsTheRequestTimeout(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		client := openClient(t, "127.0.0.1:0")
+		client.endpoints[0].KVClient = &delayedKV{latency: requestTimeout * 5 / 4}
+		results := client.callOnce(wire.DirectoryRequest{Key: "t/s", Urgent: true}, wire.DirectoryRequest{Key: "t/s"})
+		assertNoError(t, results[0].Err)
+		if results[1].Err == nil {
+			t.Errorf("a read that is not urgent succeeded after more than %v", requestTimeout)
+		}
 	})
 }
 

@@ -7,6 +7,7 @@ import (
 	"strings"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
@@ -266,6 +267,7 @@ func TestOnlyFailedRecordsExpire(t *testing.T) {
 	longtest.SkipUnlessEnabled(t)
 	t.Parallel()
 	client := openRegisteredClient(t)
+	client.setFailedRecordTTL(time.Second)
 	failure := wire.Record{UID: 1, Epoch: 2, Failure: wire.CodeProtectionLost}
 	active := client.createRecord("t/active", newRecord(2, 1))
 	created := client.createRecord("t/failed", newRecord(1, 1))

@@ -74,7 +74,6 @@ func TestRollbackFailsEveryEarlierSession(t *testing.T) {
 	coordinators := coordinatortest.NewCluster(t, 1)
 	coordinators.Start()
 	witness, paused := openClient(t, coordinators.ListEndpoints()...), openClient(t, coordinators.ListEndpoints()...)
-	witness.failureLease.ttl = time.Hour
 	witness.registerNode(1, "a")
 	witness.startWatch()
 	for round := range 2 {
@@ -376,7 +375,6 @@ func TestSessionDeletedAfterRollbackStaysDeleted(t *testing.T) {
 	coordinators := coordinatortest.NewCluster(t, 1)
 	coordinators.Start()
 	client, start := openClient(t, coordinators.ListEndpoints()...), time.Now()
-	client.failureLease.ttl = time.Hour
 	client.registerNode(1, "a")
 	client.createRecord("t/kept", newRecord(1, 1))
 	rollBack(t, coordinators, func() { client.createRecord("t/removed", newRecord(1, 1)) })

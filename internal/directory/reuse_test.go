@@ -18,7 +18,6 @@ func TestIDReusedAfterRollbackStaysDeleted(t *testing.T) {
 	coordinators := coordinatortest.NewCluster(t, 1)
 	coordinators.Start()
 	client, start := openClient(t, coordinators.ListEndpoints()...), time.Now()
-	client.failureLease.ttl = time.Hour
 	client.registerNode(1, "a")
 	rollBack(t, coordinators, func() {
 		client.createRecord("t/reused", newRecord(1, 1))
@@ -28,7 +27,6 @@ func TestIDReusedAfterRollbackStaysDeleted(t *testing.T) {
 		return client.readRecord("t/reused").ResetAge > 0
 	})
 	other := openClient(t, coordinators.ListEndpoints()...)
-	other.failureLease.ttl = time.Hour
 	other.registerNode(2, "b")
 	reused := other.createRecord("t/reused", newRecord(2, 1))
 	assertEqual(t, newRecord(2, 1), reused.Record)
@@ -42,7 +40,6 @@ func TestIDReusedAfterRollbackStaysDeleted(t *testing.T) {
 func TestCreatesStoreMarksOnlyUntilCompaction(t *testing.T) {
 	t.Parallel()
 	client := openClient(t, coordinatortest.Start(t)...)
-	client.failureLease.ttl = time.Hour
 	assertNoError(t, client.commitOperations(t.Context(), newGenerationWrite(0, 0)))
 	client.registerNode(1, "a")
 	// Each new key needs a mark, so the count shows whether the create has stored one.
@@ -64,7 +61,6 @@ func TestLeasesOfMarksAndFailedRecordsAreBounded(t *testing.T) {
 	t.Parallel()
 	const recordCount = 2*maxWritesPerLease + 1
 	client := openClient(t, coordinatortest.Start(t)...)
-	client.failureLease.ttl = time.Hour
 	assertNoError(t, client.commitOperations(t.Context(), newGenerationWrite(0, 0)))
 	client.registerNode(1, "a")
 	var creates, failures []wire.DirectoryRequest

@@ -47,10 +47,17 @@ func writeProxyConfig(t *testing.T, format string, arguments ...any) (path, addr
 	return path, address
 }
 
+// findFreeAddress leaves the port in TIME_WAIT, in which the kernel assigns it to no other listener.
 func findFreeAddress(t *testing.T) string {
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	checkError(t, err)
 	defer listener.Close()
+	client, err := net.Dial("tcp", listener.Addr().String())
+	checkError(t, err)
+	defer client.Close()
+	server, err := listener.Accept()
+	checkError(t, err)
+	checkError(t, server.Close())
 	return listener.Addr().String()
 }
 

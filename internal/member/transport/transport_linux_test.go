@@ -29,14 +29,18 @@ func TestUnreadBytesShowThatPeerIsSending(t *testing.T) {
 		}
 		defer func() { receiveValue(t, receiver.frames); receiveValue(t, receiver.frames) }()
 		waitUntil(t, "the reader is blocked", func() bool { return len(receiver.frames) == cap(receiver.frames) })
-		waitUntil(t, "a silent peer is not sending", func() bool { return !isSending() })
-		sender.SendFrame(receiver.member.ID, []byte("unread"))
-		waitUntil(t, "the unread frame counts", isSending)
-
-		waitUntil(t, "the peer is silent again", func() bool { return !isSending() })
-		sender.SendBlock(receiver.member.ID, wire.BlockHeader{}, 0)
-		sender.FlushBlocks()
-		waitUntil(t, "the block connection counts", isSending)
+		expectSending := func(description string, send func()) {
+			waitUntil(t, "a silent peer is not sending", func() bool { return !isSending() })
+			// No earlier byte is within half a period of start. The kernel measures that on its own clock.
+			start := time.Now().Round(0)
+			send()
+			waitUntil(t, description, func() bool { return receiver.IsSending(sender.member.ID, period/2+time.Since(start)) })
+		}
+		expectSending("the unread frame counts", func() { sender.SendFrame(receiver.member.ID, []byte("unread")) })
+		expectSending("the block connection counts", func() {
+			sender.SendBlock(receiver.member.ID, wire.BlockHeader{}, 0)
+			sender.FlushBlocks()
+		})
 	})
 }
 

@@ -10,6 +10,7 @@ import (
 	"strings"
 	"sync"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/zeebo/xxh3"
@@ -127,7 +128,9 @@ func (b racyBucket) Create(ctx context.Context, key string, data []byte) error {
 	return b.Put(ctx, key, data)
 }
 
-func TestCheckConsistencyRefusesOverwrites(t *testing.T) {
+func TestCheckConsistencyRefusesOverwrites(t *testing.T) { synctest.Test(t, checkOverwrites) }
+
+func checkOverwrites(t *testing.T) {
 	for _, checksFirst := range []bool{false, true} {
 		if err := objectstore.CheckConsistency(t.Context(), racyBucket{objectstore.NewMemory(), checksFirst}); !errors.Is(err, objectstore.ErrUnsafe) {
 			t.Errorf("checksFirst %v: error is %v, expected ErrUnsafe", checksFirst, err)
