@@ -34,9 +34,10 @@ compute_package_timeout() {
 	echo $((5 + 15 / $(count_cores)))m
 }
 
-# The tests of one package can run whole clusters, but most of them wait.
+# test_packages runs one package at a time. A member that waits 120 ms for a CPU counts as failed, and the
+# linker or another package's tests would cause such waits. The tests of one package mostly sleep.
 test_packages() {
-	go test -count=1 -timeout "$(compute_package_timeout)" -parallel "$(count_cores)" -p $((($(count_cores) + 1) / 2)) "$@"
+	go test -count=1 -timeout "$(compute_package_timeout)" -p 1 -parallel "$(count_cores)" "$@"
 }
 
 test_module() {
@@ -57,9 +58,9 @@ check_vllm_build() {
 	install_vllm
 }
 
-# This is the test command of README.md, which must stay quick on two cores.
+# This is the test command of README.md, which must stay quick on two cores. See test_packages for -p.
 check_quick() {
-	GOFLAGS="${GOFLAGS/ -tags=long/} -count=1 -timeout=5m" taskset --cpu-list "$(list_cores | head -n 2 | paste -s -d ,)" go test ./...
+	GOFLAGS="${GOFLAGS/ -tags=long/} -count=1 -timeout=5m -p=1" taskset --cpu-list "$(list_cores | head -n 2 | paste -s -d ,)" go test ./...
 }
 
 check_test() {
@@ -111,11 +112,8 @@ check_extended() {
 check_race() {
 	# By default, each process sleeps for a second before it exits.
 	export GORACE=atexit_sleep_ms=0
-	# This package runs dozens of etcd members in one process. Under the detector, they starve each other
-	# if all of its tests start at once.
-	local coordinator=internal/directory/coordinator
-	CGO_ENABLED=1 test_packages -race -short $(list_packages | grep -v "/$coordinator$")
-	CGO_ENABLED=1 go test -count=1 -race -short -timeout "$(compute_package_timeout)" -parallel 6 "./$coordinator"
+	# Under the detector, one test of a cluster can keep two cores busy.
+	CGO_ENABLED=1 test_packages -race -short -parallel $((($(count_cores) + 1) / 2)) $(list_packages)
 }
 
 check_mutation() {
