@@ -79,7 +79,7 @@ const (
 )
 
 // Logprob is a token with its natural log probability in the model's own distribution: before
-// penalties, LogitBias, MinTokens, grammar, temperature and truncation.
+// penalties, LogitBias, MinTokens, temperature and truncation. A grammar may already have applied.
 type Logprob struct {
 	Token uint32
 	Value float32

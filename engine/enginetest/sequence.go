@@ -9,6 +9,7 @@ import (
 
 	"github.com/caldera-inference/tandem/engine"
 	"github.com/caldera-inference/tandem/engine/cachelayout"
+	"github.com/caldera-inference/tandem/internal/protocol/wire"
 )
 
 // output is what a node's log holds of one token.
@@ -16,6 +17,7 @@ type output struct {
 	description     string
 	text, arguments string
 	state           []byte
+	logprobs        []engine.Logprob
 	// isPreceding marks a token of engine.Event.Preceding, after which no turn continues.
 	isPreceding bool
 }
@@ -150,6 +152,10 @@ func (s *sequence) recordToken(event engine.Event, info engine.Info) error {
 		isValid = isValid && utf8.Valid(delta.Text)
 		description += fmt.Sprintf(", delta %q of kind %d", delta.Text, delta.Kind)
 	}
+	logprobs := wire.EncodeLogprobs(event.Logprobs).Decode(nil)
+	if len(logprobs) > 0 {
+		description += fmt.Sprint(", logprobs ", logprobs)
+	}
 	switch {
 	case !isValid || textSize > engine.MaxTextSize:
 		return fmt.Errorf("%.200s: expected at most %d bytes of UTF-8", description, engine.MaxTextSize)
@@ -157,7 +163,7 @@ func (s *sequence) recordToken(event engine.Event, info engine.Info) error {
 		return fmt.Errorf("a state of %d bytes exceeds StateSize %d", len(event.State), info.StateSize)
 	}
 	s.tokens = append(s.tokens, event.Token)
-	s.outputs = append(s.outputs, output{description: description, text: string(event.Text), arguments: string(arguments), state: bytes.Clone(event.State)})
+	s.outputs = append(s.outputs, output{description: description, text: string(event.Text), arguments: string(arguments), state: bytes.Clone(event.State), logprobs: logprobs})
 	s.isFinished = event.Finish != engine.FinishNone
 	return nil
 }

@@ -99,6 +99,7 @@ func (e *Engine) Info() engine.Info {
 		RendersSuffix:  true,
 		NeedsPacing:    true,
 		SupportsRaw:    true,
+		Features:       engine.AllFeatures,
 	}
 }
 

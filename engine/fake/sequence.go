@@ -50,8 +50,9 @@ type Sequence struct {
 	// checkpointKeys are the keys at the last two checkpoints, the older one first.
 	checkpointKeys [2]digest
 
-	// unplanned is the turn of AgentModel until the end of its prefill. From then on,
-	// plan is its remaining output.
+	// unplanned is the turn of AgentModel, or one with parameters, until the end of its prefill. From then on,
+	// plan is the remaining output of AgentModel, and options is nil unless the turn uses a feature.
+	options   *tokenOptions
 	unplanned *engine.Sequence
 	plan      []plannedToken
 }
@@ -75,7 +76,7 @@ func OpenSequence(config Config, sequence *engine.Sequence) (*Sequence, error) {
 			s.random = rand.Uint32
 		}
 	}
-	if sequence.Model == AgentModel {
+	if sequence.Model == AgentModel || len(sequence.Parameters) > 0 {
 		s.unplanned = sequence
 	}
 	return s, nil
@@ -186,6 +187,13 @@ func (s *Sequence) planOutput() error {
 	if err != nil {
 		return err
 	}
+	if parameters.GetFeatures() != 0 {
+		s.options = &tokenOptions{Parameters: parameters, outputStart: s.unplanned.OutputStart}
+	}
+	if s.unplanned.Model != AgentModel {
+		s.unplanned = nil
+		return nil
+	}
 	options, err := newAgentOptions(parameters)
 	if err != nil {
 		return err
@@ -198,9 +206,17 @@ func (s *Sequence) planOutput() error {
 	}
 	plan := planTurn(options, s.unplanned.Tokens[:s.unplanned.OutputStart], firstToken)
 	s.plan = plan[min(len(output), len(plan)):]
+	if len(s.plan) == 0 && s.options != nil && (parameters.IgnoresEOS || len(output) <= parameters.MinTokens) {
+		s.postponeEnd(plan[len(plan)-1].finish)
+	}
 	s.isFinished = len(s.plan) == 0
 	s.unplanned = nil
 	return nil
+}
+
+// postponeEnd continues a turn of AgentModel with a space, which keeps its JSON valid.
+func (s *Sequence) postponeEnd(finish engine.Finish) {
+	s.plan = []plannedToken{{text: " ", finish: finish}}
 }
 
 // GenerateToken generates one token and overwrites event with it. It keeps event.ID,
@@ -220,10 +236,15 @@ func (s *Sequence) GenerateToken(event *engine.Event) error {
 	if len(s.plan) > 0 {
 		s.plan[0].describeToken(event)
 		s.plan = s.plan[1:]
-		s.isFinished = len(s.plan) == 0
 	} else {
 		event.Text = AppendText(event.Text, event.Token)
 	}
+	if s.options != nil {
+		if finish := s.options.adjustEvent(event, s.GetLength()); finish != engine.FinishNone {
+			s.postponeEnd(finish)
+		}
+	}
+	s.isFinished = event.Finish != engine.FinishNone
 	if err := s.appendToken(event.Token); err != nil {
 		return err
 	}
@@ -242,6 +263,9 @@ func (s *Sequence) sampleToken() uint32 {
 	token := s.state.sampleToken(selectedProbe, lastProbe)
 	if s.random != nil {
 		token = token&^randomMask | s.random()&randomMask
+	}
+	if s.options != nil {
+		return s.options.selectToken(distribution(token), s.GetLength())
 	}
 	return token
 }

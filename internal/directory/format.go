@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"hash/crc32"
 
+	"github.com/caldera-inference/tandem/engine"
 	"github.com/caldera-inference/tandem/internal/protocol/wire"
 )
 
@@ -67,6 +68,7 @@ type memberFields struct {
 	RendersSuffix    bool            `json:"renders_suffix,omitempty"`
 	SupportsRaw      bool            `json:"supports_raw,omitempty"`
 	LimitedOptions   []string        `json:"limited_options,omitempty"`
+	Features         engine.Features `json:"features,omitempty"`
 	AppliesCacheSalt bool            `json:"cache_salt,omitempty"`
 	MaxContextTokens int             `json:"max_context_tokens,omitempty"`
 	MemoryBytes      int64           `json:"memory_bytes,omitempty"`

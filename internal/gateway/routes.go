@@ -27,6 +27,7 @@ func (g *Gateway) newHandler() http.Handler {
 	anthropic.Register(mux, g.service)
 	mux.HandleFunc("GET /healthz", func(writer http.ResponseWriter, _ *http.Request) { fmt.Fprintln(writer, "ok") })
 	mux.HandleFunc("GET /readyz", g.serveReadiness)
+	mux.HandleFunc("GET /health", g.serveReadiness) // Clients of vLLM ask for this path.
 	mux.HandleFunc(fallbackPattern, func(writer http.ResponseWriter, request *http.Request) {
 		g.service.WriteRefusal(writer, request, describeUnknownRoute(mux, writer.Header(), request), (*api.Error).AppendJSON)
 	})

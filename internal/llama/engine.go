@@ -74,6 +74,7 @@ func Open(config Config) (*Engine, error) {
 			TokensPerBlock:   1,
 			IsExact:          !config.IsInexact,
 			SupportsRaw:      true,
+			Features:         engine.AllFeatures,
 			MaxSequences:     options.SlotCount,
 			MaxContextTokens: options.SlotTokens,
 			ProgressTimeout:  progressTimeout,

@@ -19,9 +19,13 @@ func recordTurnEvent(records *usage.Recorder, event RecentEvent) {
 	turn := event.Turn
 	if event.Kind == telemetry.EventTurnFinished || event.Kind == telemetry.EventTurnReplicated {
 		outcome := cmp.Or(string(event.Cause), turn.Done.Reason.String())
+		done := turn.Done
+		if turn.Trace.IsLaterChoice {
+			done.InputTokens, done.CachedTokens = 0, 0
+		}
 		records.AddRecord(usage.Record{
 			UID: turn.UID, After: turn.After, Key: event.Key, Model: turn.Model, RequestID: turn.Trace.RequestID, Tier: turn.Tier,
-			Outcome: outcome, InputTokens: turn.Done.InputTokens, CachedTokens: turn.Done.CachedTokens, OutputTokens: turn.Done.OutputTokens,
+			Outcome: outcome, InputTokens: done.InputTokens, CachedTokens: done.CachedTokens, OutputTokens: done.OutputTokens,
 			IsCopy: event.Kind == telemetry.EventTurnReplicated,
 		})
 	}

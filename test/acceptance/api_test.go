@@ -73,7 +73,7 @@ func TestStatusCodes(t *testing.T) {
 		{"POST", "/v1/responses", `{"model":"fake","input":"x"}`, "", 400, "context_length_exceeded", 0},
 		{"POST", "/v1/responses", `{"model":"fake","input":"x","max_output_tokens":2}`, "", 200, "", 0},
 		{"POST", "/v1/chat/completions", `{"model":"fake","messages":[{"role":"user","content":"x"}],"max_tokens":2}`, "", 200, "", 0},
-		{"POST", "/v1/chat/completions", `{"model":"fake","messages":[{"role":"user","content":"x"}],"n":2}`, "", 400, "invalid_request", 0},
+		{"POST", "/v1/chat/completions", `{"model":"fake","messages":[{"role":"user","content":"x"}],"best_of":2}`, "", 400, "invalid_request", 0},
 	} {
 		q := request{method: step.method, path: step.path, body: step.body}
 		if step.lastEventID != "" {

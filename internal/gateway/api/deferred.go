@@ -20,7 +20,7 @@ type DeferredStream struct {
 // The returned context ends with the stream or the handler.
 func (s *Service) StartDeferredStream(writer http.ResponseWriter, request *Request) (*DeferredStream, context.Context) {
 	ctx, cancel := context.WithCancel(request.Context())
-	request.client = ctx
+	request.SetClient(ctx)
 	d := &DeferredStream{streams: s.config.Streams, source: &deferredSource{cancel: cancel}}
 	d.stream = d.streams.NewStream(d.source)
 	d.stream.Start(writer, request.Request)
@@ -45,6 +45,10 @@ func (d *DeferredStream) attachSource(source httpstream.Source) {
 		source.HandleEnd()
 		return
 	}
+	d.flush()
+}
+
+func (d *DeferredStream) flush() {
 	d.stream.Notify()
 	d.streams.Flush()
 }

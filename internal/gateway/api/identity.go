@@ -40,7 +40,7 @@ func (r *Request) GetArrivalTime() time.Time { return r.arrivalTime }
 // the result.
 func (r *Request) startAdmission(operation *wire.Request) (end func(*Call, *Error)) {
 	ctx, span := tracing.StartSpan(tracing.ParseParent(r.traceParent), "admission", operation.Key, r.arrivalTime, attribute.String("tandem.request_id", r.ID))
-	operation.Trace = wire.Trace{RequestID: r.ID, Parent: tracing.FormatParent(ctx), ArrivalTime: r.arrivalTime.Unix(), Sequence: r.admissionCount}
+	operation.Trace = wire.Trace{RequestID: r.ID, Parent: tracing.FormatParent(ctx), ArrivalTime: r.arrivalTime.Unix(), Sequence: r.admissionCount, IsLaterChoice: operation.Trace.IsLaterChoice}
 	r.admissionCount++
 	return func(call *Call, err *Error) {
 		if err != nil {

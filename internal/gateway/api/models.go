@@ -7,6 +7,7 @@ import (
 	"math"
 	"slices"
 
+	"github.com/caldera-inference/tandem/engine"
 	"github.com/caldera-inference/tandem/internal/protocol/wire"
 )
 
@@ -18,6 +19,9 @@ type Model struct {
 	IsExact bool
 	// RendersSuffix, SupportsRaw and AppliesCacheSalt are likewise true of every such node.
 	RendersSuffix, SupportsRaw, AppliesCacheSalt bool
+	// Features and returnsTokens are what all those nodes have in common.
+	Features      engine.Features
+	returnsTokens bool
 	// LimitedOptions joins those of the nodes.
 	LimitedOptions []string
 	// MaxContextTokens is the lowest limit that such a node tells, or 0.
@@ -31,6 +35,9 @@ func collectModels(members []*wire.Member) *map[string]Model {
 			previous, isKnown := models[name]
 			limitedOptions := slices.Concat(previous.LimitedOptions, member.LimitedOptions)
 			slices.Sort(limitedOptions)
+			if !isKnown {
+				previous.Features = member.Features
+			}
 			models[name] = Model{
 				Name:             name,
 				IsEndless:        slices.Contains(member.EndlessModels, name),
@@ -38,6 +45,8 @@ func collectModels(members []*wire.Member) *map[string]Model {
 				RendersSuffix:    member.RendersSuffix && (previous.RendersSuffix || !isKnown),
 				SupportsRaw:      member.SupportsRaw && (previous.SupportsRaw || !isKnown),
 				AppliesCacheSalt: member.AppliesCacheSalt && (previous.AppliesCacheSalt || !isKnown),
+				Features:         member.Features & previous.Features,
+				returnsTokens:    member.ReturnsTokens() && (previous.returnsTokens || !isKnown),
 				LimitedOptions:   slices.Compact(limitedOptions),
 				MaxContextTokens: min(cmp.Or(previous.MaxContextTokens, member.MaxContextTokens), cmp.Or(member.MaxContextTokens, math.MaxInt)),
 			}
@@ -48,6 +57,14 @@ func collectModels(members []*wire.Member) *map[string]Model {
 
 // GetModel returns the zero Model if no node serves name.
 func (s *Service) GetModel(name string) Model { return (*s.models.Load())[name] }
+
+// CheckProtocol refuses the option called name unless all nodes of m have wire.Member.ReturnsTokens.
+func (m Model) CheckProtocol(name string) *Error {
+	if m.Name == "" || m.returnsTokens {
+		return nil
+	}
+	return NewFieldError(name, "is not supported until all nodes of model %q are upgraded", m.Name)
+}
 
 // checkNodeFeatures refuses an operation that a node of its model would misinterpret.
 func (s *Service) checkNodeFeatures(operation *wire.Request) *Error {

@@ -51,6 +51,9 @@ func getRequest(ctx context.Context) *Request {
 	return &Request{client: ctx}
 }
 
+// SetClient makes the later turns of r leave the queue when ctx ends, which it must when the client leaves.
+func (r *Request) SetClient(ctx context.Context) { r.client = ctx }
+
 // ReleaseContent drops Content and frees its share of the gateway's memory for
 // bodies. A handler that runs for long should call it once Service.Open returns.
 func (r *Request) ReleaseContent() {

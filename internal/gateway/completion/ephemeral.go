@@ -22,10 +22,14 @@ type Format interface {
 // StartEphemeralTurn starts a turn that is not stored. operation holds its input and its options.
 func StartEphemeralTurn(service *api.Service, header http.Header, request *api.Request, operation wire.Request, plan *Plan) (*Turn, *api.Error) {
 	operation.Lifetime = wire.LifetimeEphemeral
-	if plan.IsStreamed {
-		return StartTurn(service, header, request, operation)
+	return startTurn(service, header, request, operation, plan.selectOpener())
+}
+
+func (p *Plan) selectOpener() turnOpener {
+	if p.IsStreamed {
+		return openTurn
 	}
-	return startTurn(service, header, request, operation, openUnstreamedTurn)
+	return openUnstreamedTurn
 }
 
 // ServeEphemeralTurn answers request with the result of StartEphemeralTurn.

@@ -39,6 +39,9 @@ type Options struct {
 	Stop       []string
 	Parameters engine.Parameters
 	IsStreamed bool
+	// ChoiceCount is the option n, or 0. ReturnsTokens asks for the token IDs of the input and the output.
+	ChoiceCount   int
+	ReturnsTokens bool
 	// Tier is the one that the request asks for.
 	Tier wire.Tier
 	// IsCompaction reports that the turn summarizes its conversation, and so has no calls, format or stop strings.

@@ -2,6 +2,7 @@ package completion
 
 import (
 	"context"
+	"slices"
 
 	"github.com/caldera-inference/tandem/internal/gateway/api"
 	"github.com/caldera-inference/tandem/internal/protocol/wire"
@@ -13,6 +14,8 @@ type Part struct {
 	// Name is the function of a tool call, and Text its arguments.
 	Name string
 	Text []byte
+	// Logprobs joins those of its fragments.
+	Logprobs []wire.Logprobs
 }
 
 // AppendFragment adds fragment to the last of parts, or to a new one.
@@ -22,6 +25,7 @@ func AppendFragment(parts []Part, fragment Fragment) []Part {
 	}
 	last := &parts[len(parts)-1]
 	last.Text = append(last.Text, fragment.Text...)
+	last.Logprobs = append(last.Logprobs, fragment.Logprobs...)
 	return parts
 }
 
@@ -30,21 +34,30 @@ type Output struct {
 	Summary
 	Parts  []Part
 	Tokens []uint32
+	// Logprobs is empty, or has an element for each of Tokens.
+	Logprobs []wire.Logprobs
 }
 
 // CollectOutput consumes call, which must deliver a turn from its first event.
 func CollectOutput(ctx context.Context, call *api.Call, stop []string) (Output, *api.Error) {
-	var output Output
 	splitter := NewSplitter(stop)
+	return splitter.collectOutput(ctx, call)
+}
+
+func (s *Splitter) collectOutput(ctx context.Context, call *api.Call) (Output, *api.Error) {
+	var output Output
 	err := call.Collect(ctx, func(_ uint64, entry *wire.Entry) {
-		for _, fragment := range splitter.SplitEvent(entry) {
+		for _, fragment := range s.SplitEvent(entry) {
 			output.Parts = AppendFragment(output.Parts, fragment)
 		}
 		if entry.Kind == wire.EntryToken {
 			output.Tokens = append(output.Tokens, entry.Token)
+			if len(entry.Logprobs) > 0 {
+				output.Logprobs = append(output.Logprobs, slices.Clone(entry.Logprobs))
+			}
 			return
 		}
-		output.Summary = splitter.Summary
+		output.Summary = s.Summary
 		output.State = append([]byte(nil), entry.Done.State...)
 	})
 	return output, err

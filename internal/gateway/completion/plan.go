@@ -43,7 +43,7 @@ func (o *Options) Validate(items []Item, model api.Model) (*Plan, *api.Error) {
 	parameters := &p.Parameters
 	if p.IsCompaction {
 		parameters.ToolChoice, parameters.AllowedTools, parameters.Schema = engine.ToolChoiceNone, nil, nil
-		p.Stop = nil
+		p.Stop, parameters.Logprobs = nil, nil
 	}
 	// Agents send a request with only a hosted tool to run that tool, and take any answer for its result.
 	if len(parameters.Tools) == 0 && parameters.ToolChoice != engine.ToolChoiceNone && p.tools.omissionError != nil {
@@ -79,18 +79,17 @@ func (p *Plan) applyModel(model api.Model) *api.Error {
 		}
 	}
 	switch {
-	case !model.IsEndless && p.ignoresEnd && model.Name != "":
-		return api.NewFieldError("ignore_eos", "is not supported by model %q, which ends its turns itself", model.Name)
 	case !model.IsEndless:
+		p.Parameters.IgnoresEOS = p.ignoresEnd && !p.IsCompaction
 	case p.Parameters.Schema != nil:
 		return api.NewFieldError(p.formatPath, plainTextCause, model.Name)
 	case p.Parameters.ToolChoice == engine.ToolChoiceRequired:
 		return api.NewFieldError(p.tools.modePath, plainTextCause, model.Name)
 	default:
-		p.MaxTokens = cmp.Or(p.MaxTokens, EndlessMaxTokens)
+		p.MaxTokens = cmp.Or(p.MaxTokens, uint64(max(EndlessMaxTokens, p.Parameters.MinTokens)))
 		p.ignoredPaths = append(p.ignoredPaths, p.samplingPaths...)
 	}
-	return nil
+	return p.checkFeatures(model)
 }
 
 // ReportIgnored sets IgnoredOptionsHeader.
@@ -164,6 +163,7 @@ func (p *Plan) FillOperation(operation *wire.Request) *api.Error {
 	operation.Seed, operation.HasSeed = p.Seed, p.HasSeed
 	operation.MaxTokens, operation.CacheSalt = p.MaxTokens, p.CacheSalt
 	operation.Stop, operation.Tier = p.Stop, p.Tier
+	operation.Features, operation.MinTokens, operation.NeedsTokens = p.Parameters.GetFeatures(), p.Parameters.MinTokens, p.ReturnsTokens
 	operation.Tools = p.Parameters.ListTemplateTools()
 	if !reflect.ValueOf(p.Parameters).IsZero() {
 		operation.Parameters = jsonbody.Append(nil, &p.Parameters)

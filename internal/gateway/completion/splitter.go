@@ -15,6 +15,8 @@ type Fragment struct {
 	StartsPart bool
 	// Name is set, instead of Text, on the fragment that starts a tool call.
 	Name, Text []byte
+	// Logprobs has those of the tokens that a fragment of KindText completes. They stay valid.
+	Logprobs []wire.Logprobs
 }
 
 // Summary is what is known about a turn's output besides its content.
@@ -37,10 +39,15 @@ type Splitter struct {
 	// withheld is the text and reasoning that an engine has emitted within the arguments of the open tool call.
 	withheld  []Fragment
 	arguments argumentsScanner
+	// logprobs are those of the next fragment of KindText.
+	logprobs []wire.Logprobs
 }
 
 // NewSplitter returns the Splitter of a turn with the stop strings stop.
 func NewSplitter(stop []string) Splitter { return Splitter{filter: newStopFilter(stop)} }
+
+// DelayStop must precede the first event of a turn with engine.Parameters.MinTokens.
+func (s *Splitter) DelayStop(minTokens int) { s.filter.exemptCount = minTokens }
 
 // SplitEvent returns the fragments of the next event, which are valid until the next
 // call and while entry is.
@@ -61,6 +68,10 @@ func (s *Splitter) SplitEvent(entry *wire.Entry) []Fragment {
 	}
 	if hasReasoning {
 		s.ReasoningTokens++
+		s.logprobs = nil
+	}
+	if len(entry.Logprobs) > 0 && (len(entry.Text) > 0 || len(entry.Deltas) == 0) {
+		s.logprobs = append(s.logprobs, slices.Clone(entry.Logprobs))
 	}
 	s.addText(KindText, s.filter.releaseText(entry.Text))
 	for _, delta := range entry.Deltas {
@@ -119,6 +130,9 @@ func (s *Splitter) addFragment(fragment Fragment) {
 		s.partCount++
 	}
 	fragment.PartIndex = s.partCount - 1
+	if fragment.Kind == KindText {
+		fragment.Logprobs, s.logprobs = s.logprobs, nil
+	}
 	s.lastKind = fragment.Kind
 	s.fragments = append(s.fragments, fragment)
 }

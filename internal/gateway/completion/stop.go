@@ -16,6 +16,8 @@ type stopFilter struct {
 	releasedSize int
 	// match is the stop string that was found, or nil.
 	match []byte
+	// exemptCount is the number of further tokens that complete no stop string.
+	exemptCount int
 }
 
 func newStopFilter(stop []string) (filter stopFilter) {
@@ -33,9 +35,11 @@ func (f *stopFilter) releaseText(text []byte) []byte {
 	}
 	f.window = append(slices.Delete(f.window, 0, f.releasedSize), text...)
 	f.releasedSize = len(f.window)
+	isExempt, textStart := f.exemptCount > 0, len(f.window)-len(text)
+	f.exemptCount--
 	for index := range f.window {
 		for _, stop := range f.stop {
-			if bytes.HasPrefix(f.window[index:], stop) {
+			if bytes.HasPrefix(f.window[index:], stop) && !isExempt && index+len(stop) > textStart {
 				f.match = stop
 				f.window = f.window[:index]
 				f.releasedSize = index

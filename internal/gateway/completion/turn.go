@@ -57,8 +57,9 @@ type Turn struct {
 	// CreatedAt is the arrival of the request that started the turn, in Unix seconds.
 	CreatedAt int64
 
-	service  *api.Service
-	lifetime wire.Lifetime
+	service   *api.Service
+	lifetime  wire.Lifetime
+	minTokens int
 	// hasKey reports that the request had an idempotency key, so that it may be repeated.
 	hasKey bool
 	// hasFailed reports that the request has got an error while its client was waiting.
@@ -69,7 +70,9 @@ type Turn struct {
 
 // CollectOutput returns the whole output, for a request that is not streamed.
 func (t *Turn) CollectOutput(ctx context.Context, stop []string) (Output, *api.Error) {
-	output, err := CollectOutput(ctx, t.Call, stop)
+	splitter := NewSplitter(stop)
+	splitter.DelayStop(t.minTokens)
+	output, err := splitter.collectOutput(ctx, t.Call)
 	if err == nil && output.Abandonment == wire.AbandonmentUnread && t.Call.Reply.Turn.DoneID == 0 {
 		// The retry discards the turn, and starts a new one.
 		err = api.NewError(wire.CodeSessionUnavailable, "the turn was cancelled while its node could not reach the gateway")
@@ -154,10 +157,14 @@ func startTurn(service *api.Service, header http.Header, request *api.Request, o
 		return nil, err
 	}
 	request.ReleaseContent()
-	header.Set(api.SessionIDHeader, turn.ID.SessionID)
-	turn.Call.ReportProtection(header)
-	turn.Call.ReportTier(header)
+	turn.reportHeaders(header)
 	return turn, nil
+}
+
+func (t *Turn) reportHeaders(header http.Header) {
+	header.Set(api.SessionIDHeader, t.ID.SessionID)
+	t.Call.ReportProtection(header)
+	t.Call.ReportTier(header)
 }
 
 func openTurn(service *api.Service, request *api.Request, operation wire.Request, idempotencyKey string) (*Turn, *api.Error) {
@@ -179,14 +186,19 @@ func openTurn(service *api.Service, request *api.Request, operation wire.Request
 	if err != nil {
 		return nil, err.MakeRetryable()
 	}
-	return &Turn{
+	turn := &Turn{
 		ID:      NewTurnID(request.Tenant, call.Reply),
 		Call:    call,
 		CallIDs: CallIDs{InputHash: HashInput(&operation), Seed: call.Reply.Turn.Seed},
 
 		CreatedAt: cmp.Or(call.Reply.Turn.Trace.ArrivalTime, request.GetArrivalTime().Unix()),
-		service:   service, lifetime: operation.Lifetime, hasKey: idempotencyKey != "",
-	}, nil
+		service:   service, lifetime: operation.Lifetime, minTokens: operation.MinTokens, hasKey: idempotencyKey != "",
+	}
+	if operation.NeedsTokens && len(call.Reply.Tokens) != call.Reply.Turn.InputTokens*wire.TokenSize {
+		turn.Discard()
+		return nil, api.NewError(wire.CodeSessionUnavailable, "return_token_ids has failed: the turn's node has not returned the tokens of its input")
+	}
+	return turn, nil
 }
 
 func openNewTurn(ctx context.Context, service *api.Service, request *api.Request, operation *wire.Request) (*api.Call, *api.Error) {
@@ -200,13 +212,24 @@ func openNewTurn(ctx context.Context, service *api.Service, request *api.Request
 
 // CountTokens returns the length of the input of operation.
 func CountTokens(service *api.Service, request *api.Request, operation wire.Request) (uint64, *api.Error) {
+	reply, err := renderInput(service, request, operation)
+	return reply.Status.ContextTokens, err
+}
+
+// Tokenize returns the tokens of the input of operation, and not nil.
+func Tokenize(service *api.Service, request *api.Request, operation wire.Request) ([]uint32, *api.Error) {
+	operation.NeedsTokens = true
+	reply, err := renderInput(service, request, operation)
+	return wire.DecodeTokens([]uint32{}, reply.Tokens), err
+}
+
+func renderInput(service *api.Service, request *api.Request, operation wire.Request) (*wire.Reply, *api.Error) {
 	if err := CheckSize("the messages", len(operation.Input), wire.MaxInputSize); err != nil {
-		return 0, err
+		return &wire.Reply{}, err
 	}
 	operation.Operation = wire.OperationCount
 	operation.Key, operation.KeyIsNew = request.Tenant.MakeKey(cryptorand.Text()), true
-	reply, err := service.Call(request.Context(), request.Tenant, operation)
-	return reply.Status.ContextTokens, err
+	return service.Call(request.Context(), request.Tenant, operation)
 }
 
 // CheckMetadataSize refuses a value for wire.Request.Metadata that is too large.

@@ -40,6 +40,7 @@ func foldNames(names ...string) []string {
 var neutralOptions = map[string][]string{
 	"add_generation_prompt":         {`true`},
 	"best_of":                       {`1`},
+	"continue_final_message":        {`false`},
 	"do_sample":                     {`true`},
 	"dry_multiplier":                {`0`},
 	"dynatemp_range":                {`0`},
@@ -58,6 +59,7 @@ var neutralOptions = map[string][]string{
 	"no_repeat_ngram_size":          {`0`},
 	"priority":                      {`0`},
 	"prompt_cache_retention":        {`"in_memory"`, `"in-memory"`},
+	"return_token_strs":             {`false`},
 	"separate_reasoning":            {`true`},
 	"skip_special_tokens":           {`true`},
 	"spaces_between_special_tokens": {`true`},

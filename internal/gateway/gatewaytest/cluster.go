@@ -18,6 +18,7 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 
+	"github.com/caldera-inference/tandem/engine"
 	"github.com/caldera-inference/tandem/engine/fake"
 	"github.com/caldera-inference/tandem/internal/directory"
 	"github.com/caldera-inference/tandem/internal/directory/coordinator/coordinatortest"
@@ -39,6 +40,8 @@ type Cluster struct {
 	Directory *directory.Client
 	// LacksRawSupport clears engine.Info.SupportsRaw in the nodes that start afterwards.
 	LacksRawSupport bool
+	// MissingFeatures are removed from the engine.Info.Features of those nodes.
+	MissingFeatures engine.Features
 	// PrefillRate is the fake.Config.PrefillRate of the nodes that start later.
 	PrefillRate float64
 
@@ -88,10 +91,10 @@ func (c *Cluster) StartNode(index int, tokenRate float64, options ...func(*nodec
 	for _, configure := range options {
 		configure(&config)
 	}
-	engine, err := fake.New(fake.Config{BlockSize: BlockSize, PrefillRate: c.PrefillRate})
+	instance, err := fake.New(fake.Config{BlockSize: BlockSize, PrefillRate: c.PrefillRate})
 	c.checkError(err)
 	member, err := node.New(node.Config{
-		Session: config, Engine: fingerprintEngine{poisonableEngine{engine, &c.FailedRenderCount, !c.LacksRawSupport}, config.Self.Fingerprint}, Directory: c.openDirectory(), Listener: listener,
+		Session: config, Engine: fingerprintEngine{poisonableEngine{instance, &c.FailedRenderCount, !c.LacksRawSupport, c.MissingFeatures}, config.Self.Fingerprint}, Directory: c.openDirectory(), Listener: listener,
 		Logger: c.newLogger(config.Self.Name), Registerer: prometheus.NewRegistry(), Store: c.store,
 	})
 	c.checkError(err)

@@ -30,11 +30,13 @@ type poisonableEngine struct {
 	engine.Engine
 	failedRenderCount *atomic.Int64
 	supportsRaw       bool
+	missingFeatures   engine.Features
 }
 
 func (e poisonableEngine) Info() engine.Info {
 	info := e.Engine.Info()
 	info.SupportsRaw = e.supportsRaw
+	info.Features &^= e.missingFeatures
 	return info
 }
 

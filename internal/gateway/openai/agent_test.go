@@ -132,7 +132,7 @@ func checkNoTokenLimit(t *testing.T, client testClient) {
 
 func checkOptionsOfModel(t *testing.T, client testClient) {
 	expectEqual(t, "text", client.createChat(`"ignore_eos":true`).readResult(200).getText(), predictText(t, newVerifier(0), userInput, 20))
-	client.createChat(`"model":"fake-agent","ignore_eos":true`).expectRefusal(400, "ignore_eos")
+	expectEqual(t, "finish reason", client.createChat(`"model":"fake-agent","ignore_eos":true,"max_tokens":300`).readResult(200).Choices[0].FinishReason, "length")
 	client.createChat(agentFields+`"model":"fake","tool_choice":"required"`).expectRefusal(400, "tool_choice")
 	getUnseededText := func() string { return client.createChat(`"model":"fake-agent"`).readResult(200).getText() }
 	firstText := getUnseededText()

@@ -1,6 +1,7 @@
 package openai
 
 import (
+	"encoding/json"
 	"net/http"
 
 	"github.com/caldera-inference/tandem/internal/gateway/api"
@@ -12,40 +13,59 @@ import (
 // completionRequest is a request for a chat completion or a text completion.
 type completionRequest struct {
 	// A chat completion has items, and a text completion has input.
-	items        []completion.Item
-	input        wire.Request
-	options      *completion.Options
-	includeUsage bool
+	items   []completion.Item
+	input   wire.Request
+	options *completion.Options
+	format  choiceFormat
 }
 
 func readCompletionOptions(body *jsonbody.Object) completionRequest {
 	body.GetField("model").Require()
 	options := readOptions(body, "max_completion_tokens", "max_tokens")
 	readCacheOptions(body.GetField("prompt_cache_options").GetObject(), options)
-	return completionRequest{
-		options:      options,
-		includeUsage: body.GetField("stream_options").GetObject().GetField("include_usage").GetBool(),
-	}
+	options.ReadTokenOptions(body)
+	return completionRequest{options: options, format: readChoiceFormat(body)}
 }
 
 func parseChatRequest(content []byte) (completionRequest, *api.Error) {
 	body := jsonbody.Parse(content)
 	request := readCompletionOptions(body)
-	request.options.ReadToolOptions(body)
-	readOutputOptions(body, request.options)
-	readReasoning(body, request.options)
+	request.readConversation(body)
+	request.options.CheckUnreadOptions(body)
+	return request, body.GetError()
+}
+
+// readConversation reads the fields that the chat template renders.
+func (r *completionRequest) readConversation(body *jsonbody.Object) {
+	r.options.ReadToolOptions(body)
+	readOutputOptions(body, r.options)
+	readReasoning(body, r.options)
 
 	messages := body.GetField("messages").Require()
 	items := make([]completion.Item, 0, messages.CountElements())
 	for message := range messages.ListElements("an array") {
-		items = appendChatMessage(items, request.options, message.GetObject())
+		items = appendChatMessage(items, r.options, message.GetObject())
 	}
 	if len(items) == 0 {
 		messages.RecordRefusal("must have at least one message")
 	}
-	request.options.CheckUnreadOptions(body)
-	request.items = items
-	return request, body.GetError()
+	r.items = items
+}
+
+// planCompletion validates parsed, and returns it with its operation.
+func (h handlers) planCompletion(request *api.Request, parsed completionRequest) (*completion.Plan, wire.Request, *api.Error) {
+	if parsed.items != nil {
+		return completion.Conversation{Service: h.service, Request: request, Options: parsed.options}.PlanTurn(parsed.items)
+	}
+	model := h.service.GetModel(parsed.options.Model)
+	if !model.SupportsRaw {
+		parsed.options.IgnorePath("prompt.control_tokens")
+	}
+	plan, err := parsed.options.Validate(nil, model)
+	if err == nil {
+		err = plan.FillOperation(&parsed.input)
+	}
+	return plan, parsed.input, err
 }
 
 func (h handlers) createChatCompletion(writer http.ResponseWriter, request *api.Request) *api.Error {
@@ -53,32 +73,47 @@ func (h handlers) createChatCompletion(writer http.ResponseWriter, request *api.
 	if err != nil {
 		return err
 	}
-	plan, operation, err := completion.Conversation{Service: h.service, Request: request, Options: parsed.options}.PlanTurn(parsed.items)
+	plan, operation, err := h.planCompletion(request, parsed)
 	if err != nil {
 		return err
 	}
-	return completion.ServeEphemeralTurn(h.service, writer, request, operation, plan, chatFormat{parsed.includeUsage})
+	return completion.ServeChoices(h.service, writer, request, operation, plan, chatFormat{parsed.format})
 }
 
-// chatFormat is the completion.Format of chat completions.
-type chatFormat struct {
-	includeUsage bool
-}
-
-func (chatFormat) AppendErrorBody(err *api.Error, buffer []byte) []byte {
-	return appendErrorBody(err, buffer)
-}
+// chatFormat is the completion.ChoiceFormat of chat completions.
+type chatFormat struct{ choiceFormat }
 
 func (f chatFormat) NewEncoder(turn *completion.Turn, plan *completion.Plan) api.Encoder {
-	identity := newIdentity("chatcmpl", "chat.completion.chunk", turn, plan)
-	return &chatEncoder{
-		chunkEncoder: newChunkEncoder(identity, plan.Stop, f.includeUsage),
-		callIDs:      turn.CallIDs,
-		toolTypes:    plan.CallForms.ToolTypes,
-	}
+	return f.NewChoiceEncoder([]*completion.Turn{turn}, plan)
 }
 
-func (chatFormat) NewResult(turn *completion.Turn, plan *completion.Plan, output completion.Output) any {
+func (f chatFormat) NewChoiceEncoder(turns []*completion.Turn, plan *completion.Plan) completion.ChoiceEncoder {
+	identity := newIdentity("chatcmpl", "chat.completion.chunk", turns[0], plan)
+	encoder := &chatEncoder{
+		chunkEncoder: f.newChunkEncoder(identity, turns, plan, (*logprobEncoder).appendChatObject),
+		callIDs:      turns[len(turns)-1].CallIDs,
+		toolTypes:    plan.CallForms.ToolTypes,
+	}
+	if len(turns) > 1 && encoder.details != nil {
+		encoder.details.promptTokens = nil // They belong to the stream's first chunk.
+	}
+	return encoder
+}
+
+func (f chatFormat) NewResult(turn *completion.Turn, plan *completion.Plan, output completion.Output) any {
+	return f.NewChoicesResult([]*completion.Turn{turn}, plan, []completion.Output{output})
+}
+
+func (f chatFormat) NewChoicesResult(turns []*completion.Turn, plan *completion.Plan, outputs []completion.Output) any {
+	result := f.newResult(newIdentity("chatcmpl", "chat.completion", turns[0], plan), plan, outputs, (*logprobEncoder).appendChatObject)
+	result.PromptTokens = getPromptTokens(turns[0])
+	for index, turn := range turns {
+		result.Choices[index].Message = newChatMessage(turn, plan, &outputs[index])
+	}
+	return result
+}
+
+func newChatMessage(turn *completion.Turn, plan *completion.Plan, output *completion.Output) *chatMessage {
 	message := chatMessage{
 		Role:      "assistant",
 		Content:   new(output.JoinText(completion.KindText)),
@@ -100,11 +135,7 @@ func (chatFormat) NewResult(turn *completion.Turn, plan *completion.Plan, output
 	if message.ToolCalls != nil {
 		message.Content = jsonbody.MakeNullable(*message.Content)
 	}
-	return completionResult{
-		identity: newIdentity("chatcmpl", "chat.completion", turn, plan),
-		Choices:  []choice{{Message: &message, FinishReason: output.Reason.String()}},
-		Usage:    newCompletionUsage(output.Summary),
-	}
+	return &message
 }
 
 // identity holds the fields that a completion and all of its chunks share.
@@ -129,15 +160,20 @@ type completionResult struct {
 	identity
 	Choices []choice        `json:"choices"`
 	Usage   completionUsage `json:"usage"`
+	// PromptTokens belongs to a chat completion, and in a text completion to each choice.
+	PromptTokens []uint32 `json:"prompt_token_ids,omitempty"`
 }
 
 // choice has a Message in a chat completion, and Text in a text completion.
 type choice struct {
-	Index        int          `json:"index"`
-	Message      *chatMessage `json:"message,omitempty"`
-	Text         *string      `json:"text,omitempty"`
-	Logprobs     *struct{}    `json:"logprobs"`
-	FinishReason string       `json:"finish_reason"`
+	Index        int             `json:"index"`
+	Message      *chatMessage    `json:"message,omitempty"`
+	Text         *string         `json:"text,omitempty"`
+	Logprobs     json.RawMessage `json:"logprobs"`
+	FinishReason string          `json:"finish_reason"`
+	StopToken    *uint32         `json:"stop_reason,omitempty"`
+	Tokens       []uint32        `json:"token_ids,omitempty"`
+	PromptTokens []uint32        `json:"prompt_token_ids,omitempty"`
 }
 
 type chatMessage struct {

@@ -6,53 +6,8 @@ import (
 
 	"github.com/caldera-inference/tandem/internal/gateway/api"
 	"github.com/caldera-inference/tandem/internal/gateway/completion"
-	"github.com/caldera-inference/tandem/internal/gateway/jsonbody"
 	"github.com/caldera-inference/tandem/internal/protocol/wire"
 )
-
-// A chunk with a choice is chunkPrefix, choicePrefix, the content and a suffix.
-const (
-	choicePrefix     = `"choices":[{"index":0,`
-	unfinishedSuffix = `,"finish_reason":null}]}` + "\n\n"
-)
-
-// chunkEncoder is the part that the encoders of chat and text completions share.
-type chunkEncoder struct {
-	// chunkPrefix is the start of each chunk, through the comma after its identity.
-	chunkPrefix  string
-	splitter     completion.Splitter
-	includeUsage bool
-}
-
-func newChunkEncoder(identity identity, stop []string, includeUsage bool) chunkEncoder {
-	prefix := jsonbody.Append([]byte("data: "), identity)
-	prefix[len(prefix)-1] = ','
-	return chunkEncoder{chunkPrefix: string(prefix), splitter: completion.NewSplitter(stop), includeUsage: includeUsage}
-}
-
-// appendChoice appends the start of a chunk, through content.
-func (e *chunkEncoder) appendChoice(buffer []byte, content string) []byte {
-	return append(append(append(buffer, e.chunkPrefix...), choicePrefix...), content...)
-}
-
-// appendEnd appends the chunks of the done event. emptyContent is the content of a
-// choice that has none.
-func (e *chunkEncoder) appendEnd(buffer []byte, emptyContent string) []byte {
-	if e.splitter.Reason == wire.FinishCancelled {
-		return e.AppendError(buffer, completion.ErrCancelled)
-	}
-	buffer = fmt.Appendf(e.appendChoice(buffer, emptyContent), `,"finish_reason":"%s"}]}`+"\n\n", e.splitter.Reason)
-	if e.includeUsage {
-		buffer = append(append(buffer, e.chunkPrefix...), `"choices":[],"usage":`...)
-		buffer = append(jsonbody.Append(buffer, newCompletionUsage(e.splitter.Summary)), "}\n\n"...)
-	}
-	return append(buffer, "data: [DONE]\n\n"...)
-}
-
-// AppendError appends an event without a name, because old SDKs skip named events.
-func (*chunkEncoder) AppendError(buffer []byte, err *api.Error) []byte {
-	return append(appendErrorBody(err, append(buffer, "data: "...)), "\n\n"...)
-}
 
 // chatEncoder is the api.Encoder of a streamed chat completion.
 type chatEncoder struct {
@@ -65,7 +20,8 @@ type chatEncoder struct {
 }
 
 func (e *chatEncoder) AppendBegin(buffer []byte) []byte {
-	return e.appendChoice(buffer, `"delta":{"role":"assistant","content":""}`+unfinishedSuffix)
+	buffer = e.appendChoice(buffer, `"delta":{"role":"assistant","content":""}`+unfinishedChoiceEnd)
+	return append(e.details.appendPromptTokens(buffer), chunkEnd...)
 }
 
 func (e *chatEncoder) AppendKeepAlive(buffer []byte) []byte {
@@ -73,7 +29,8 @@ func (e *chatEncoder) AppendKeepAlive(buffer []byte) []byte {
 }
 
 func (e *chatEncoder) AppendEvent(buffer []byte, _ uint64, entry *wire.Entry) []byte {
-	for _, fragment := range e.splitter.SplitEvent(entry) {
+	fragments := e.splitter.SplitEvent(entry)
+	for index, fragment := range fragments {
 		switch fragment.Kind {
 		case completion.KindReasoning:
 			buffer = api.AppendJSONString(e.appendChoice(buffer, `"delta":{"reasoning_content":`), fragment.Text)
@@ -82,7 +39,13 @@ func (e *chatEncoder) AppendEvent(buffer []byte, _ uint64, entry *wire.Entry) []
 		default:
 			buffer = api.AppendJSONString(e.appendChoice(buffer, `"delta":{"content":`), fragment.Text)
 		}
+		if e.hasDetails(entry) && index == len(fragments)-1 {
+			return e.details.appendDetails(append(buffer, '}'), entry)
+		}
 		buffer = append(buffer, "}"+unfinishedSuffix...)
+	}
+	if e.hasDetails(entry) {
+		return e.details.appendDetails(e.appendChoice(buffer, `"delta":{}`), entry)
 	}
 	if entry.Kind == wire.EntryDone {
 		return e.appendEnd(buffer, `"delta":{}`)

@@ -21,7 +21,8 @@ func newDone(reason wire.FinishReason) *wire.Entry {
 }
 
 func newChatEncoder(stop ...string) *chatEncoder {
-	return &chatEncoder{chunkEncoder: newChunkEncoder(identity{ID: "c", Object: "chat.completion.chunk", Created: 7, Model: "m"}, stop, true)}
+	chunkIdentity, plan := identity{ID: "c", Object: "chat.completion.chunk", Created: 7, Model: "m"}, &completion.Plan{Options: completion.Options{Stop: stop}}
+	return &chatEncoder{chunkEncoder: choiceFormat{includeUsage: true}.newChunkEncoder(chunkIdentity, make([]*completion.Turn, 1), plan, nil)}
 }
 
 func newSaved(stop ...string) *savedResponse {

@@ -27,6 +27,7 @@ func Register(mux *http.ServeMux, service *api.Service) {
 	for pattern, handle := range map[string]api.HandlerFunc{
 		"POST /v1/chat/completions":                  h.createChatCompletion,
 		"POST /v1/completions":                       h.createTextCompletion,
+		"POST /v1/tokenize":                          h.tokenizeInput,
 		"POST /v1/responses":                         h.createResponse,
 		"POST /v1/responses/input_tokens":            h.countInputTokens,
 		"POST /v1/responses/compact":                 h.compactConversation,
@@ -58,6 +59,7 @@ func readOptions(body *jsonbody.Object, limitNames ...string) *completion.Option
 	options.ReadStop(body.GetField("stop"))
 	options.ReadSampling(body)
 	options.ReadTier(body)
+	readLogprobs(body, options)
 	body.GetField("stream_options").GetObject() // Any object is accepted.
 	return options
 }
@@ -93,11 +95,4 @@ func readOutputOptions(body *jsonbody.Object, options *completion.Options) {
 	text := body.GetField("text").GetObject()
 	options.ReadFormat(text.GetField("format"))
 	options.CheckUnreadOptions(text)
-	// All other values of include concern items that no response has.
-	include := body.GetField("include")
-	for element := range include.ListElements("an array") {
-		if element.GetString() == "message.output_text.logprobs" {
-			include.RecordRefusal("does not support %s", element)
-		}
-	}
 }

@@ -263,10 +263,12 @@ func expectRefusal(t *testing.T, parse func(string) (wire.Request, *api.Error), 
 
 func TestRefusalsNameTheField(t *testing.T) {
 	for _, fields := range []string{
-		`"n":2`, `"logprobs":true`, `"top_logprobs":3`, `"logit_bias":{"1":5}`, `"presence_penalty":3`, `"echo":true`, `"suffix":"a"`,
+		`"n":0`, `"n":129`, `"logprobs":21`, `"logprobs":"true"`, `"top_logprobs":21`, `"top_logprobs":-1`, `"top_logprobs":3,"logprobs":false`,
+		`"logit_bias":{"a":5}`, `"logit_bias":[1]`, `"stop_token_ids":1`, `"return_token_ids":1`, `"prompt_logprobs":1`,
+		`"presence_penalty":3`, `"echo":true`, `"suffix":"a"`,
 		`"tool_choice":"required"`, `"tool_choice":{"type":"function","name":"a"}`, `"tool_choice":{"type":"web_search"}`, `"modalities":["text","audio"]`,
 		`"web_search_options":{}`, `"conversation":5`, `"parallelToolCalls":false`,
-		`"include":["message.output_text.logprobs"]`, `"max_token":5`, `"temperature":2.5`, `"top_p":"1"`, `"top_k":-2`, `"min_tokens":9`,
+		`"max_token":5`, `"temperature":2.5`, `"top_p":"1"`, `"top_k":-2`, `"min_tokens":-1`,
 		`"seed":1.5`, `"seed":"1"`, `"stream":"true"`, `"stream_options":true`, `"model":null`, `"stop":5`, `"add_generation_prompt":false`,
 		`"stop":"` + strings.Repeat("a", 1025) + `"`, `"stop":[` + strings.Repeat(`"a",`, 16) + `"a"]`,
 	} {
@@ -276,9 +278,12 @@ func TestRefusalsNameTheField(t *testing.T) {
 		expectRefusal(t, parseResponseFields, fields, param)
 	}
 	for fields, param := range map[string]string{
-		`"max_tokens":0`:    "max_tokens",
-		`"messages":[]`:     "messages",
-		`"messages":["Hi"]`: "messages[0]",
+		`"max_tokens":0`:                                          "max_tokens",
+		`"max_tokens":8,"min_tokens":9`:                           "min_tokens",
+		`"stop_token_ids":[1,-1]`:                                 "stop_token_ids[1]",
+		`"logit_bias":{"1":"a"}`:                                  "logit_bias.1",
+		`"messages":[]`:                                           "messages",
+		`"messages":["Hi"]`:                                       "messages[0]",
 		`"response_format":{"type":"json_schema"}`:                "response_format.schema",
 		`"tools":[{"type":"function","function":{}}]`:             "tools[0].function.name",
 		`"tools":[{"name":"a","input_schema":{"type":"object"}}]`: "tools[0].input_schema",
@@ -288,6 +293,8 @@ func TestRefusalsNameTheField(t *testing.T) {
 	}
 	for fields, param := range map[string]string{
 		`"input":null`:                       "input",
+		`"n":2`:                              "n",
+		`"min_tokens":9`:                     "min_tokens",
 		`"input":[]`:                         "input",
 		`"max_output_tokens":-2`:             "max_output_tokens",
 		`"store":false,"background":true`:    "store",

@@ -26,7 +26,7 @@ type response struct {
 	AccessPrograms *struct{} `json:"access_programs"`
 	// CompletedAt is always null, because a session's log holds no times.
 	CompletedAt *int64 `json:"completed_at"`
-	// Truncation and TopLogprobs have the same value in every response.
+	// Truncation has the same value in every response.
 	Truncation  string `json:"truncation"`
 	ServiceTier string `json:"service_tier"`
 	TopLogprobs int    `json:"top_logprobs"`
@@ -49,7 +49,7 @@ type responseUsage struct {
 func (r *savedResponse) formatRunning() response {
 	return response{
 		ID: formatResponseID(r.turn), Object: "response", Status: statusInProgress, Truncation: "disabled", ServiceTier: r.metadata.Tier.String(),
-		smallOptions: &r.metadata.Options, largeOptions: &r.large, Seed: r.callIDs.Seed, Output: []responseItem{},
+		TopLogprobs: r.metadata.TopLogprobs, smallOptions: &r.metadata.Options, largeOptions: &r.large, Seed: r.callIDs.Seed, Output: []responseItem{},
 	}
 }
 
@@ -58,6 +58,11 @@ func (r *savedResponse) formatFinished(output completion.Output) response {
 	result.Usage = new(responseUsage(newCompletionUsage(output.Summary)))
 	for _, item := range append(r.listLeadingItems(), r.listOutputItems(&output)...) {
 		result.Output = append(result.Output, r.formatItem(item, statusCompleted))
+	}
+	if firstIndex := len(result.Output) - len(output.Parts); !r.metadata.IsPrewarm && !r.metadata.IsCompaction {
+		for index := range output.Parts {
+			result.Output[firstIndex+index].setLogprobs(&output.Parts[index])
+		}
 	}
 	switch {
 	case output.Reason == wire.FinishLength && !r.metadata.IsPrewarm:

@@ -90,7 +90,7 @@ func readSavedOptions(body *jsonbody.Object, options *completion.Options) *saved
 		body.GetField("store").RecordRefusal("must be true with background")
 	}
 	return &savedResponse{
-		metadata: responseMetadata{Options: small, HasSummary: readReasoning(body, options)},
+		metadata: responseMetadata{Options: small, HasSummary: readReasoning(body, options), TopLogprobs: *cmp.Or(options.Parameters.Logprobs, new(0))},
 		large: largeOptions{
 			Instructions: jsonbody.MakeNullable(body.GetField("instructions").GetString()),
 			Tools:        echoTools(body.GetField("tools")),

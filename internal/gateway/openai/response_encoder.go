@@ -18,9 +18,8 @@ type itemEvents struct {
 	delta, done string
 	// doneKey is the JSON key of the whole text in the done event.
 	doneKey string
-	// partFields identifies the item's only part, and textFields follows it in the
-	// delta and done events.
-	partFields, textFields string
+	// partFields identifies the item's only part.
+	partFields string
 	// partEvent is the prefix of the part's events, or empty if the item has no part.
 	partEvent, partType string
 }
@@ -28,7 +27,7 @@ type itemEvents struct {
 var (
 	messageEvents = itemEvents{
 		delta: "response.output_text.delta", done: "response.output_text.done", doneKey: `"text":`,
-		partFields: `"content_index":0,`, textFields: `"logprobs":[],`, partEvent: "response.content_part", partType: "output_text",
+		partFields: `"content_index":0,`, partEvent: "response.content_part", partType: "output_text",
 	}
 	reasoningEvents = itemEvents{
 		delta: "response.reasoning_text.delta", done: "response.reasoning_text.done", doneKey: `"text":`,
@@ -139,8 +138,17 @@ func (e *responseEncoder) appendFragment(buffer []byte, fragment completion.Frag
 		return buffer
 	}
 	buffer = append(e.appendEventHead(buffer, e.events.delta), e.itemFields...)
-	buffer = append(append(buffer, e.events.textFields...), `"delta":`...)
+	buffer = append(e.appendLogprobs(buffer, fragment.Logprobs), `"delta":`...)
 	return append(api.AppendJSONString(buffer, fragment.Text), "}\n\n"...)
+}
+
+// appendLogprobs appends the field that the delta and done events of a message have.
+func (e *responseEncoder) appendLogprobs(buffer []byte, tokens []wire.Logprobs) []byte {
+	if e.events != &messageEvents {
+		return buffer
+	}
+	var encoder logprobEncoder
+	return append(encoder.appendList(append(buffer, `"logprobs":`...), tokens), ',')
 }
 
 // appendItemStart appends the events that add the last of e.parts, without its text.
@@ -175,7 +183,8 @@ func (e *responseEncoder) appendItemEnd(buffer []byte, status string) []byte {
 	index := len(e.parts) - 1
 	item := e.saved.newOutputItem(index, e.parts[index])
 	formatted := e.saved.formatItem(item, status)
-	fields, text := e.itemFields+e.events.textFields, item.Texts[0]
+	formatted.setLogprobs(&e.parts[index])
+	fields, text := string(e.appendLogprobs([]byte(e.itemFields), e.parts[index].Logprobs)), item.Texts[0]
 	switch e.events {
 	case &builtInCallEvents:
 		return e.appendWholeItem(buffer, formatted)
@@ -188,7 +197,11 @@ func (e *responseEncoder) appendItemEnd(buffer []byte, status string) []byte {
 		buffer = e.appendValueEvent(buffer, e.events.done, fields+e.events.doneKey, text)
 	}
 	if e.events.partEvent != "" {
-		buffer = e.appendValueEvent(buffer, e.events.partEvent+".done", e.itemFields+`"part":`, newContentPart(e.events.partType, item.Texts[0]))
+		part := newContentPart(e.events.partType, item.Texts[0])
+		if e.events == &messageEvents {
+			part = formatted.Content[0]
+		}
+		buffer = e.appendValueEvent(buffer, e.events.partEvent+".done", e.itemFields+`"part":`, part)
 	}
 	return e.appendItemDone(buffer, formatted)
 }

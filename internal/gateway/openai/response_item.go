@@ -39,18 +39,25 @@ type responseItem struct {
 }
 
 type contentPart struct {
-	Type        string     `json:"type"`
-	Text        string     `json:"text"`
-	Annotations []struct{} `json:"annotations,omitzero"`
-	Logprobs    []struct{} `json:"logprobs,omitzero"`
+	Type        string          `json:"type"`
+	Text        string          `json:"text"`
+	Annotations []struct{}      `json:"annotations,omitzero"`
+	Logprobs    json.RawMessage `json:"logprobs,omitzero"`
 }
 
 func newContentPart(partType, text string) contentPart {
 	part := contentPart{Type: partType, Text: text}
 	if partType == "output_text" {
-		part.Annotations, part.Logprobs = []struct{}{}, []struct{}{}
+		part.Annotations, part.Logprobs = []struct{}{}, json.RawMessage("[]")
 	}
 	return part
+}
+
+// setLogprobs gives the item of an output's part its log probabilities, if it has any.
+func (i *responseItem) setLogprobs(part *completion.Part) {
+	if len(part.Logprobs) > 0 {
+		i.Content[0].Logprobs = new(logprobEncoder).appendList(nil, part.Logprobs)
+	}
 }
 
 func newContentParts(partType string, texts []string) []contentPart {

@@ -41,6 +41,8 @@ type responseMetadata struct {
 	HasSummary bool `json:"has_summary,omitempty"`
 	// Tier is the one that the turn has got.
 	Tier wire.Tier `json:"tier,omitempty"`
+	// TopLogprobs is the number of alternatives of each token.
+	TopLogprobs int `json:"top_logprobs,omitempty"`
 	// OptionsHash covers the instructions, the tools and the engine's parameters.
 	OptionsHash uint64 `json:"options_hash"`
 	// RequestHash is the completion.HashRequest of a request with an idempotency key.

@@ -1,7 +1,6 @@
 package openai
 
 import (
-	"math"
 	"net/http"
 
 	"github.com/caldera-inference/tandem/internal/gateway/api"
@@ -36,11 +35,7 @@ func readPrompt(prompt jsonbody.Value) wire.Request {
 	}
 	tokens := make([]uint32, 0, prompt.CountElements())
 	for element := range prompt.ListElements("an array") {
-		id := element.Require().GetInt()
-		if id < 0 || id > math.MaxUint32 {
-			element.RecordRefusal("is not the ID of a token, got %s", element)
-		}
-		tokens = append(tokens, uint32(id))
+		tokens = append(tokens, completion.ReadTokenID(element))
 	}
 	if len(tokens) == 0 {
 		prompt.RecordRefusal("must not be an empty array")
@@ -53,44 +48,40 @@ func (h handlers) createTextCompletion(writer http.ResponseWriter, request *api.
 	if err != nil {
 		return err
 	}
-	model := h.service.GetModel(parsed.options.Model)
-	if !model.SupportsRaw {
-		parsed.options.IgnorePath("prompt.control_tokens")
-	}
-	plan, err := parsed.options.Validate(nil, model)
+	plan, operation, err := h.planCompletion(request, parsed)
 	if err != nil {
 		return err
 	}
-	if err := plan.FillOperation(&parsed.input); err != nil {
-		return err
-	}
-	return completion.ServeEphemeralTurn(h.service, writer, request, parsed.input, plan, textFormat{parsed.includeUsage})
+	return completion.ServeChoices(h.service, writer, request, operation, plan, textFormat{parsed.format})
 }
 
-// textFormat is the completion.Format of text completions. Their text includes any other kind of output,
+// textFormat is the completion.ChoiceFormat of text completions. Their text includes any other kind of output,
 // which only an engine without engine.Info.SupportsRaw emits.
-type textFormat struct {
-	includeUsage bool
-}
-
-func (textFormat) AppendErrorBody(err *api.Error, buffer []byte) []byte {
-	return appendErrorBody(err, buffer)
-}
+type textFormat struct{ choiceFormat }
 
 func (f textFormat) NewEncoder(turn *completion.Turn, plan *completion.Plan) api.Encoder {
-	return &textEncoder{newChunkEncoder(newIdentity("cmpl", "text_completion", turn, plan), plan.Stop, f.includeUsage)}
+	return f.NewChoiceEncoder([]*completion.Turn{turn}, plan)
 }
 
-func (textFormat) NewResult(turn *completion.Turn, plan *completion.Plan, output completion.Output) any {
-	var text []byte
-	for _, part := range output.Parts {
-		text = append(text, part.Text...)
+func (f textFormat) NewChoiceEncoder(turns []*completion.Turn, plan *completion.Plan) completion.ChoiceEncoder {
+	return &textEncoder{f.newChunkEncoder(newIdentity("cmpl", "text_completion", turns[0], plan), turns, plan, (*logprobEncoder).appendTextObject)}
+}
+
+func (f textFormat) NewResult(turn *completion.Turn, plan *completion.Plan, output completion.Output) any {
+	return f.NewChoicesResult([]*completion.Turn{turn}, plan, []completion.Output{output})
+}
+
+func (f textFormat) NewChoicesResult(turns []*completion.Turn, plan *completion.Plan, outputs []completion.Output) any {
+	result := f.newResult(newIdentity("cmpl", "text_completion", turns[0], plan), plan, outputs, (*logprobEncoder).appendTextObject)
+	promptTokens := getPromptTokens(turns[0])
+	for index, output := range outputs {
+		var text []byte
+		for _, part := range output.Parts {
+			text = append(text, part.Text...)
+		}
+		result.Choices[index].Text, result.Choices[index].PromptTokens = new(string(text)), promptTokens
 	}
-	return completionResult{
-		identity: newIdentity("cmpl", "text_completion", turn, plan),
-		Choices:  []choice{{Text: new(string(text)), FinishReason: output.Reason.String()}},
-		Usage:    newCompletionUsage(output.Summary),
-	}
+	return result
 }
 
 // textEncoder is the api.Encoder of a streamed text completion.
@@ -105,7 +96,19 @@ func (e *textEncoder) AppendKeepAlive(buffer []byte) []byte {
 }
 
 func (e *textEncoder) AppendEvent(buffer []byte, _ uint64, entry *wire.Entry) []byte {
-	for _, fragment := range e.splitter.SplitEvent(entry) {
+	fragments := e.splitter.SplitEvent(entry)
+	if e.hasDetails(entry) {
+		var text []byte
+		for _, fragment := range fragments {
+			text = append(text, fragment.Text...)
+		}
+		prefix := textPrefix
+		if e.details.appendLogprobs != nil {
+			prefix = `"text":`
+		}
+		return e.details.appendDetails(api.AppendJSONString(e.appendChoice(buffer, prefix), text), entry)
+	}
+	for _, fragment := range fragments {
 		buffer = append(api.AppendJSONString(e.appendChoice(buffer, textPrefix), fragment.Text), unfinishedSuffix...)
 	}
 	if entry.Kind == wire.EntryDone {

@@ -240,7 +240,7 @@ func (d *dispatcher) placeSession(call *Call) {
 // the model would misinterpret, but target may have registered since.
 func (d *dispatcher) withholdRequest(call *Call, target *node) (isWithheld bool) {
 	if !call.isAccepted() && target.Registered && !target.Member.SupportsRequest(&call.request.Request) {
-		d.endCall(call, &wire.Reply{Code: wire.CodeSessionUnavailable, Message: "the selected node supports no cache_salt or prompt of token IDs"})
+		d.endCall(call, &wire.Reply{Code: wire.CodeSessionUnavailable, Message: "the selected node does not support an option of the request"})
 		return true
 	}
 	return d.protectLastEngine(call, target)

@@ -26,6 +26,7 @@ type Sampler struct {
 	temperature, topP, minP                              float64
 	topK                                                 int
 	repetitionPenalty, frequencyPenalty, presencePenalty float32
+	biases                                               map[uint32]float64
 	// outputCounts has an entry for each penalized token. Only this turn's output counts.
 	outputCounts map[uint32]int
 }
@@ -49,6 +50,7 @@ func New(parameters engine.Parameters, seed uint64, prompt []uint32) (*Sampler, 
 		repetitionPenalty: float32(getValueOrOne(parameters.RepetitionPenalty)),
 		frequencyPenalty:  float32(parameters.FrequencyPenalty),
 		presencePenalty:   float32(parameters.PresencePenalty),
+		biases:            parameters.LogitBias,
 		outputCounts:      map[uint32]int{},
 	}
 	for _, limit := range []struct {
@@ -86,8 +88,11 @@ func (s *Sampler) AddOutput(token uint32) {
 	s.outputCounts[token]++
 }
 
-// ApplyPenalties lowers the logits of tokens that have occurred.
+// ApplyPenalties adds the logit biases, and then lowers the logits of tokens that have occurred.
 func (s *Sampler) ApplyPenalties(logits []float32) {
+	for token, bias := range s.biases {
+		logits[token] += float32(bias)
+	}
 	for token, count := range s.outputCounts {
 		if logits[token] > 0 {
 			logits[token] /= s.repetitionPenalty

@@ -58,6 +58,11 @@ type Turn struct {
 	endPosition int
 	isFinished  bool
 	isFreeText  bool
+	// minEndPosition is the first position after which a token may end the turn.
+	minEndPosition int
+	stopTokens     []uint32
+	ignoresEOS     bool
+	logprobCount   *int
 }
 
 // CheckTokens returns an error unless the model has all of tokens.
@@ -71,6 +76,9 @@ func (f *Factory) CheckTokens(tokens []uint32) error {
 // NewTurn returns the turn after prompt, in the state that it had when it had drawn generated. Both
 // must pass CheckTokens. maxTokens is that of engine.Sequence.
 func (f *Factory) NewTurn(ctx context.Context, parameters engine.Parameters, seed uint64, maxTokens int, prompt, generated []uint32) (*Turn, error) {
+	if err := parameters.CheckTokens(len(f.visibleTexts)); err != nil {
+		return nil, err
+	}
 	sampler, err := sampling.New(parameters, seed, prompt)
 	if err != nil {
 		return nil, err
@@ -82,6 +90,8 @@ func (f *Factory) NewTurn(ctx context.Context, parameters engine.Parameters, see
 	}
 	turn := &Turn{factory: f, sampler: sampler, constraint: constraint, parser: output.NewParser(format), position: len(prompt), endPosition: len(prompt) + maxTokens}
 	turn.isFreeText = format.IsFreeText()
+	turn.minEndPosition, turn.stopTokens = len(prompt)+parameters.MinTokens, parameters.StopTokens
+	turn.ignoresEOS, turn.logprobCount = parameters.IgnoresEOS, parameters.Logprobs
 	if len(parameters.Schema) == 0 && parameters.ToolChoice != engine.ToolChoiceRequired {
 		turn.parser.ContinueCharacter(f.vocabulary.Decode(prompt[max(len(prompt)-utf8.UTFMax, 0):]))
 	}
@@ -115,38 +125,73 @@ func (t *Turn) IsFinished() bool {
 
 // DrawToken returns the next EventToken, without its ID. It overwrites logits.
 func (t *Turn) DrawToken(ctx context.Context, logits []float32) (*engine.Event, error) {
+	var modelLogits []float32
+	if t.logprobCount != nil {
+		modelLogits = slices.Clone(logits)
+	}
 	t.constraint.StartToken(ctx)
+	token, err := t.selectToken(logits)
+	if err != nil {
+		return nil, err
+	}
+	event, err := t.addToken(token)
+	if t.logprobCount != nil {
+		event.Logprobs = sampling.ListLogprobs(modelLogits, token, *t.logprobCount)
+		for index, logprob := range event.Logprobs {
+			event.Logprobs[index].Bytes = []byte(t.factory.vocabulary.Tokens[logprob.Token].Text)
+		}
+	}
+	return event, err
+}
+
+func (t *Turn) selectToken(logits []float32) (uint32, error) {
 	t.sampler.ApplyPenalties(logits)
 	token, isFound := t.sampler.DrawToken(logits, t.position, 0)
 	if !isFound {
-		return nil, errors.New("the model's logits are not finite")
+		return 0, errors.New("the model's logits are not finite")
 	}
+	isEarly := func(token uint32) bool { return t.position < t.minEndPosition && t.isEnd(token) }
 	// Checking one token is usually enough, and far cheaper than checking all.
-	if t.allowsToken(token) {
-		return t.addToken(token)
+	if t.allowsToken(token) && !isEarly(token) {
+		return token, nil
 	}
+	earlyEnd := -1
 	for candidate := range uint32(len(logits)) {
-		if !t.allowsToken(candidate) {
+		isAllowed := t.allowsToken(candidate)
+		if isAllowed && isEarly(candidate) {
+			earlyEnd, isAllowed = int(candidate), false
+		}
+		if !isAllowed {
 			logits[candidate] = float32(math.Inf(-1))
 		}
 	}
-	token, isFound = t.sampler.DrawToken(logits, t.position, 1)
-	if !isFound {
-		return nil, cmp.Or(t.constraint.GetError(), errUnspellable)
+	if token, isFound = t.sampler.DrawToken(logits, t.position, 1); isFound {
+		return token, nil
 	}
-	return t.addToken(token)
+	if earlyEnd >= 0 { // The grammar is complete.
+		return uint32(earlyEnd), nil
+	}
+	return 0, cmp.Or(t.constraint.GetError(), errUnspellable)
+}
+
+// isEnd reports whether token ends the turn.
+func (t *Turn) isEnd(token uint32) bool {
+	return t.factory.vocabulary.Tokens[token].IsEnd && !t.ignoresEOS || slices.Contains(t.stopTokens, token)
 }
 
 func (t *Turn) allowsToken(token uint32) bool {
-	if t.factory.vocabulary.Tokens[token].IsEnd {
-		return t.constraint.AllowsEnd()
+	if (t.factory.vocabulary.Tokens[token].IsEnd || t.isEnd(token)) && t.constraint.AllowsEnd() {
+		return true
 	}
 	text := t.factory.visibleTexts[token]
 	return text != "" && t.constraint.AllowsText(text)
 }
 
 func (t *Turn) addToken(token uint32) (*engine.Event, error) {
-	return t.addText(token, t.factory.visibleTexts[token], t.factory.vocabulary.Tokens[token].IsEnd)
+	if t.isEnd(token) {
+		return t.addText(token, "", true)
+	}
+	return t.addText(token, t.factory.visibleTexts[token], false)
 }
 
 func (t *Turn) addText(token uint32, text string, isEnd bool) (*engine.Event, error) {
@@ -158,6 +203,9 @@ func (t *Turn) addText(token uint32, text string, isEnd bool) (*engine.Event, er
 	if isEnd {
 		t.isFinished = true
 		t.parser.EndTurn(event)
+		if slices.Contains(t.stopTokens, token) && !t.constraint.AllowsEnd() {
+			event.Finish = engine.FinishStop // A tool call may be incomplete.
+		}
 	} else if t.position == t.endPosition {
 		t.parser.ReleaseWithheld(event)
 	}

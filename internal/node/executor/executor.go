@@ -51,7 +51,7 @@ func RenderRequest(ctx context.Context, renderer engine.Engine, model string, re
 	if err != nil {
 		return nil, err
 	}
-	input := engine.Input{Model: model, Parameters: parameters, IsContinuation: request.Operation == wire.OperationTurn}
+	input := engine.Input{Model: model, Parameters: parameters, IsContinuation: request.Operation == wire.OperationTurn || request.OmitsStartToken}
 	// A count has no ArrivalTime.
 	input.Date = time.Unix(cmp.Or(request.Trace.ArrivalTime, time.Now().Unix()), 0).UTC().Truncate(24 * time.Hour)
 	input.IsRaw = request.PromptForm.IsRaw()

@@ -138,7 +138,7 @@ func (d *dispatcher) serveRendered(c *call.Call) {
 	case refusal.Code != wire.CodeOK:
 		c.SendReply(refusal)
 	case c.Request.Operation == wire.OperationCount:
-		c.SendReply(wire.Reply{Status: wire.Status{Model: c.Request.Model, ContextTokens: uint64(c.CountInputTokens())}})
+		c.SendReply(c.NewCountReply())
 	default:
 		session.Create(d.services, c)
 	}

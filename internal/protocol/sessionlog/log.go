@@ -8,6 +8,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/caldera-inference/tandem/engine"
 	"github.com/caldera-inference/tandem/internal/protocol/buffer"
 	"github.com/caldera-inference/tandem/internal/protocol/wire"
 )
@@ -57,7 +58,9 @@ type Log struct {
 	model     string
 	cacheSalt wire.CacheSalt
 	isLogOnly bool
-	// stop and idleTimeout are those of the last turn.
+	// features, minTokens, stop and idleTimeout are those of the last turn.
+	features    engine.Features
+	minTokens   int
 	stop        []string
 	idleTimeout time.Duration
 	// storedCount counts the stored turns that are not erased.
@@ -245,6 +248,7 @@ func (l *Log) indexTurn(request *wire.Turn, end int) {
 		l.cacheSalt, l.isLogOnly = request.CacheSalt, request.IsLogOnly
 	}
 	l.stop, l.idleTimeout = request.Stop, request.IdleTimeout
+	l.features, l.minTokens = request.Features, request.MinTokens
 	l.requestsSize += end - l.length
 	l.addStoredCount(l.GetLastTurn(), 1)
 }

@@ -3,6 +3,7 @@ package sessionlog
 import (
 	"cmp"
 	"fmt"
+	"slices"
 
 	"github.com/caldera-inference/tandem/internal/protocol/wire"
 )
@@ -44,6 +45,10 @@ func (l *Log) DescribeTurn(request *wire.Request, turn *Turn) wire.Reply {
 	if turn.Lifetime == wire.LifetimeReplayable {
 		cause := l.ReadDone(turn).Abandonment
 		reply.Turn.IsUnread = cause == wire.AbandonmentUnread || cause == wire.AbandonmentGatewayLost
+	}
+	isReplaced := func(later Turn) bool { return int(later.keptTokens) < turn.OutputStart }
+	if request.NeedsTokens && turn.OutputStart <= len(l.tokens) && !slices.ContainsFunc(l.turns[turn.Index+1:], isReplaced) {
+		reply.Tokens = wire.EncodeTokens(l.tokens[:turn.OutputStart])
 	}
 	if request.NeedsSource && !turn.IsErased {
 		offset, limit := int(request.SourceOffset), cmp.Or(int(request.SourceLimit), wire.MaxLogSize)

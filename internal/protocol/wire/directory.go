@@ -4,6 +4,8 @@ import (
 	"cmp"
 	"slices"
 	"time"
+
+	"github.com/caldera-inference/tandem/engine"
 )
 
 // MaxElectionDuration is how long the directory may be without a leader after one
@@ -77,6 +79,8 @@ type Member struct {
 	SupportsRaw   bool `cbor:",omitempty"`
 	// LimitedOptions is that of the node's engine.Info.
 	LimitedOptions []string `cbor:",omitempty"`
+	// Features is that of the node's engine.Info.
+	Features engine.Features `cbor:",omitempty"`
 	// AppliesCacheSalt is false for a node of a release that ignores Request.CacheSalt.
 	AppliesCacheSalt bool `cbor:",omitempty"`
 	// MaxContextTokens is the longest context of a session, or 0 if the node does not tell it.
@@ -104,10 +108,14 @@ func (m *Member) Speaks(version uint16) bool {
 	return cmp.Or(m.MaxProtocol, MaxProtocolVersion) >= version
 }
 
-// SupportsRequest reports whether the node m applies the CacheSalt and the PromptForm of request.
+// SupportsRequest reports whether the node m applies all options of request.
 func (m *Member) SupportsRequest(request *Request) bool {
-	return (request.CacheSalt == 0 || m.AppliesCacheSalt) && (request.PromptForm != PromptTokens || m.SupportsRaw)
+	return (request.CacheSalt == 0 || m.AppliesCacheSalt) && (request.PromptForm != PromptTokens || m.SupportsRaw) &&
+		m.Features.Contains(request.Features) && (m.ReturnsTokens() || !request.NeedsTokens && !request.Trace.IsLaterChoice)
 }
+
+// ReturnsTokens reports whether the node m applies Request.NeedsTokens and Trace.IsLaterChoice.
+func (m *Member) ReturnsTokens() bool { return m.Speaks(5) }
 
 // SupportsVotingStandby reports whether the node m tells a standby in Record.Buddies from a buddy.
 // Protocol 4 treats it as a second buddy. A MaxProtocol of 0 is unknown.

@@ -49,10 +49,11 @@ func (r FinishReason) String() string {
 type Entry struct {
 	Kind EntryKind
 
-	// Token, Text and Deltas belong to EntryToken; see engine.Event.
-	Token  uint32
-	Text   []byte
-	Deltas []engine.Delta
+	// Token, Text, Deltas and Logprobs belong to EntryToken; see engine.Event.
+	Token    uint32
+	Text     []byte
+	Deltas   []engine.Delta
+	Logprobs Logprobs
 
 	Checksums    []byte      // EntryChecksums, ChecksumSize bytes each
 	CachedTokens int         // EntryCached
@@ -110,6 +111,9 @@ type Turn struct {
 	// IdleTimeout and Tier are those of the Request.
 	IdleTimeout time.Duration `cbor:"550,keyasint,omitempty"`
 	Tier        Tier          `cbor:"670,keyasint,omitempty"`
+	// Features and MinTokens are those of the Request.
+	Features  engine.Features `cbor:"770,keyasint,omitempty"`
+	MinTokens int             `cbor:"771,keyasint,omitempty"`
 
 	// Context derives the turn's context from the previous one. Its Keep counts
 	// tokens, and its Suffix holds TokenSize bytes for each.
@@ -172,6 +176,9 @@ func (e *Entry) Encode(buffer []byte) []byte {
 		buffer = appendBytes(binary.LittleEndian.AppendUint32(buffer, e.Token), e.Text)
 		for _, delta := range e.Deltas {
 			buffer = appendBytes(append(buffer, byte(delta.Kind)), delta.Text)
+		}
+		if len(e.Logprobs) > 0 {
+			buffer = appendBytes(append(buffer, byte(deltaLogprobs)), []byte(e.Logprobs))
 		}
 	case EntryChecksums:
 		buffer = appendBytes(buffer, e.Checksums)
@@ -249,6 +256,7 @@ func (e *Entry) Decode(data []byte) ([]byte, error) {
 	if len(data) >= textOffset && EntryKind(data[0]) == EntryToken && data[1] < 0x80 {
 		if end := textOffset + int(data[textOffset-1]); end == 2+int(data[1]) && end <= len(data) {
 			e.Kind, e.Token, e.Text, e.Deltas = EntryToken, binary.LittleEndian.Uint32(data[2:]), data[textOffset:end:end], e.Deltas[:0]
+			e.Logprobs = nil
 			return data[end:], nil
 		}
 	}
@@ -266,9 +274,13 @@ func (e *Entry) decodeAnyKind(data []byte) ([]byte, error) {
 	case EntryToken:
 		e.Token = d.readUint32()
 		e.Text = d.readBytes()
-		e.Deltas = e.Deltas[:0]
+		e.Deltas, e.Logprobs = e.Deltas[:0], nil
 		for len(d.data) > 0 {
-			e.Deltas = append(e.Deltas, engine.Delta{Kind: engine.DeltaKind(d.readByte()), Text: d.readBytes()})
+			if delta := (engine.Delta{Kind: engine.DeltaKind(d.readByte()), Text: d.readBytes()}); delta.Kind == deltaLogprobs {
+				e.Logprobs = delta.Text
+			} else {
+				e.Deltas = append(e.Deltas, delta)
+			}
 		}
 	case EntryChecksums:
 		e.Checksums = d.readBytes()

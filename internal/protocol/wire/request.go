@@ -194,6 +194,12 @@ type Request struct {
 	Tools    []engine.Tool    `cbor:"-"`
 	// Parameters is the JSON encoding of engine.Parameters, or empty.
 	Parameters []byte `cbor:"21,keyasint,omitempty"`
+	// Features and MinTokens are those of Parameters. Stop ignores the strings that end in the first MinTokens tokens.
+	Features  engine.Features `cbor:"770,keyasint,omitempty"`
+	MinTokens int             `cbor:"771,keyasint,omitempty"`
+	// NeedsTokens asks for Reply.Tokens. With OmitsStartToken, a count renders Input as if it followed a context.
+	NeedsTokens     bool `cbor:"772,keyasint,omitempty"`
+	OmitsStartToken bool `cbor:"773,keyasint,omitempty"`
 	// MaxTokens of 0 generates until the model ends its turn or the context is full.
 	MaxTokens uint64 `cbor:"11,keyasint,omitempty"`
 	// Stop ends the turn, with FinishStop, at the token that completes one of
@@ -254,6 +260,8 @@ type Trace struct {
 	ArrivalTime int64 `cbor:"3,keyasint,omitempty"`
 	// Sequence counts the request's earlier attempts to start a turn, such as that for a summary.
 	Sequence int `cbor:"170,keyasint,omitempty"`
+	// IsLaterChoice reports that the request's first choice, another turn, is billed for the input.
+	IsLaterChoice bool `cbor:"770,keyasint,omitempty"`
 }
 
 // Reply answers a Request. It describes committed state only.
@@ -274,6 +282,9 @@ type Reply struct {
 	Status Status   `cbor:"5,keyasint,omitzero"`
 	Turn   TurnInfo `cbor:"6,keyasint,omitzero"`
 	Charge Charge   `cbor:"15,keyasint,omitzero"`
+	// Tokens is the result of EncodeTokens for the input of a count or a turn with Request.NeedsTokens. It is
+	// empty once the session's context no longer starts with that input.
+	Tokens []byte `cbor:"770,keyasint,omitempty"`
 	// PermitNumber is that of the request's Permit, which the node will not use again.
 	PermitNumber uint64 `cbor:"7,keyasint,omitempty"`
 	// IsUnverified reports that the node's registration may have lapsed since it last

@@ -110,8 +110,14 @@ func (c *Call) CheckRendering() wire.Reply {
 	return wire.Reply{Code: code, Message: c.rendered.err.Error()}
 }
 
-// CountInputTokens returns the length of the rendered input.
-func (c *Call) CountInputTokens() int { return len(c.rendered.tokens) }
+// NewCountReply returns the reply to a rendered wire.OperationCount.
+func (c *Call) NewCountReply() wire.Reply {
+	reply := wire.Reply{Status: wire.Status{Model: c.Request.Model, ContextTokens: uint64(len(c.rendered.tokens))}}
+	if c.Request.NeedsTokens {
+		reply.Tokens = wire.EncodeTokens(c.rendered.tokens)
+	}
+	return reply
+}
 
 // CountNewTokens returns the part of the input that the context so far lacks.
 func (c *Call) CountNewTokens() int { return c.rendered.newTokenCount }

@@ -53,7 +53,7 @@ func (c *Call) BuildTurn(log *sessionlog.Log) (*wire.Turn, wire.Reply) {
 		Digest: c.getDigest(), Model: request.Model, Seed: request.Seed, Lifetime: request.Lifetime,
 		Stop: request.Stop, Metadata: request.Metadata, Trace: request.Trace, InputTokens: len(input), Signature: request.Signature,
 		Fingerprint: settings.Fingerprint, HasNonce: request.Nonce != 0, KeyedNonce: request.GetKeyedNonce(), PromptForm: request.PromptForm,
-		IdleTimeout: min(request.IdleTimeout, nodeconfig.MaxTimeout), Tier: request.Tier,
+		IdleTimeout: min(request.IdleTimeout, nodeconfig.MaxTimeout), Tier: request.Tier, Features: request.Features, MinTokens: request.MinTokens,
 	}
 	if isLogOnly := request.IsLogOnly || settings.Engine.IsLogOnly; log.CountTurns() == 0 {
 		turn.CacheSalt, turn.IsLogOnly = request.CacheSalt, isLogOnly

@@ -5,6 +5,7 @@ import (
 
 	"github.com/caldera-inference/tandem/engine"
 	"github.com/caldera-inference/tandem/internal/node/generation"
+	"github.com/caldera-inference/tandem/internal/protocol/wire"
 )
 
 // A turn's done event bills it, so a turn that runs ahead of its claim stops before its last token. That token is in
@@ -26,6 +27,7 @@ func (r *Runner) WithholdLastToken(output *generation.Output) bool {
 	for _, delta := range output.Deltas {
 		token.Deltas = append(token.Deltas, engine.Delta{Kind: delta.Kind, Text: slices.Clone(delta.Text)})
 	}
+	token.Logprobs = wire.EncodeLogprobs(output.Logprobs).Decode(nil)
 	r.services.Index.DiscardBlocks(output.Blocks...)
 	r.CloseSequence()
 	r.sequence, r.lastToken = nil, token

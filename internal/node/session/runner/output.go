@@ -99,7 +99,7 @@ func (r *Runner) appendToken(output *engine.Event) {
 			r.log.AppendEntry(&wire.Entry{Kind: wire.EntryCached, CachedTokens: cachedCount})
 		}
 	}
-	r.log.AppendEntry(&wire.Entry{Kind: wire.EntryToken, Token: output.Token, Text: output.Text, Deltas: output.Deltas})
+	r.log.AppendEntry(&wire.Entry{Kind: wire.EntryToken, Token: output.Token, Text: output.Text, Deltas: output.Deltas, Logprobs: wire.EncodeLogprobs(output.Logprobs)})
 	r.state = append(r.state[:0], output.State...)
 	r.blocks.FollowLog()
 	r.reporter.TokensGenerated++
