@@ -26,6 +26,7 @@ type Driver interface {
 	Render(ctx context.Context, input engine.Input) ([]uint32, error)
 	// Generate passes the rest of a turn to emit, which does not block and may retain the chunk's
 	// slices. It returns when the turn or ctx ends, and the server must then stop generating.
+	// The turn's last chunk is released only then.
 	// Returning before a Finish and before request.MaxTokens tokens is a failure.
 	Generate(ctx context.Context, request *Request, emit func(Chunk)) error
 }
@@ -87,7 +88,7 @@ type Chunk struct {
 	IsHeld bool
 	// IsPrefilling reports that the server is still computing the context.
 	IsPrefilling bool
-	// PrefilledTokens, unless 0, is the number of Request.Tokens that the server's cache lacked. It
-	// counts only in the turn's first request, and in no chunk after the last one with tokens.
+	// PrefilledTokens, unless 0, is the number of Request.Tokens that the server's cache lacked. The largest
+	// counts, also in a chunk that follows the turn's last token, but not in a continuation.
 	PrefilledTokens int
 }

@@ -23,11 +23,8 @@ type encoder struct {
 	pending Chunk
 }
 
-// addChunk returns the event that chunk releases, if any, without its ID.
+// addChunk returns the event that chunk releases, if any, without its ID. No chunk may follow isFinished.
 func (e *encoder) addChunk(chunk Chunk) ([]engine.Event, error) {
-	if e.isFinished {
-		return nil, nil
-	}
 	pending := &e.pending
 	pending.Append(chunk)
 	isLast := pending.Finish != engine.FinishNone || len(pending.Tokens) >= e.remainingCount

@@ -24,8 +24,6 @@ const (
 	// silenceOnset is the time after the server's last output in which a request can have caused its silence.
 	silenceOnset     = time.Second
 	progressInterval = 250 * time.Millisecond
-	// streamEndTimeout lets the stream of a complete turn end, so that its connection is reused.
-	streamEndTimeout = time.Second
 )
 
 // scheduler has the state of one Engine.Run.
@@ -127,11 +125,7 @@ func (s *scheduler) openSequence(command engine.Command) {
 }
 
 func (s *scheduler) closeSequence(current *sequence, err error) {
-	if current.phase == phaseComplete {
-		time.AfterFunc(streamEndTimeout, current.cancel)
-	} else {
-		current.cancel()
-	}
+	current.cancel()
 	s.setPhase(current, phaseComplete)
 	delete(s.sequences, current.id)
 	s.events = append(s.events, engine.Event{Kind: engine.EventClosed, ID: current.id, Err: err})

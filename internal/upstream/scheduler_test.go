@@ -139,6 +139,21 @@ func TestOnlyTheFirstPrefillIsReported(t *testing.T) {
 	})
 }
 
+func TestPrefillMayBeReportedAfterTheLastToken(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		node := startStubNode(t, 0, func(_ context.Context, _ *upstream.Request, emit func(upstream.Chunk)) error {
+			emit(upstream.Chunk{Tokens: []uint32{1}})
+			time.Sleep(time.Second)
+			emit(upstream.Chunk{PrefilledTokens: 7})
+			return nil
+		})
+		log, err := node.finishTurn(newTurn(10, 1), nil)
+		if mustSucceed(t, err); log[0].PrefilledTokens != 7 {
+			t.Errorf("PrefilledTokens is %d, expected 7", log[0].PrefilledTokens)
+		}
+	})
+}
+
 func TestAbortedStreamFailsItsSequence(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		node := startStubNode(t, 0, replayChunks(upstream.Chunk{Tokens: []uint32{1}}, upstream.Chunk{Tokens: []uint32{2}, IsHeld: true}))

@@ -79,10 +79,12 @@ type result struct {
 	err    error
 }
 
-// generateTurn runs the request, and reports each chunk.
+// generateTurn runs the request, and reports each chunk. The last waits for the end of the stream, where
+// some servers state their cached tokens.
 func (s *sequence) generateTurn(ctx context.Context, driver Driver, report func(result)) error {
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
+	var last []engine.Event
 	err := driver.Generate(ctx, s.request, func(chunk Chunk) {
 		if ctx.Err() != nil {
 			return
@@ -90,13 +92,17 @@ func (s *sequence) generateTurn(ctx context.Context, driver Driver, report func(
 		if len(s.request.Tokens) > s.request.OutputStart {
 			chunk.PrefilledTokens = 0 // A failover's prefill does not change the usage.
 		}
+		if s.encoder.isFinished {
+			last[0].PrefilledTokens = max(last[0].PrefilledTokens, chunk.PrefilledTokens)
+			return
+		}
 		events, err := s.encoder.addChunk(chunk)
 		switch {
 		case err != nil:
 			s.encoder.isFinished = false
 			cancel(err)
 		case s.encoder.isFinished:
-			report(result{sequence: s, phase: phaseComplete, events: events})
+			last = events
 		case chunk.IsPrefilling:
 			report(result{sequence: s, phase: phasePrefilling, events: events})
 		default:
@@ -105,6 +111,7 @@ func (s *sequence) generateTurn(ctx context.Context, driver Driver, report func(
 	})
 	switch {
 	case s.encoder.isFinished:
+		report(result{sequence: s, phase: phaseComplete, events: last})
 		return nil
 	case ctx.Err() != nil:
 		return context.Cause(ctx)

@@ -62,7 +62,7 @@ func continueTurn(ctx context.Context, driver upstream.Driver, start progress) (
 	err = driver.Generate(ctx, &start.request, func(chunk upstream.Chunk) {
 		end.Output.Calls = slices.Clone(end.Output.Calls)
 		end.Output.addChunk(chunk)
-		end.Tokens, end.Finish = slices.Concat(end.Tokens, chunk.Tokens), chunk.Finish
+		end.Tokens, end.Finish = slices.Concat(end.Tokens, chunk.Tokens), max(end.Finish, chunk.Finish)
 		end.request.Tokens, end.request.State = slices.Concat(end.request.Tokens, chunk.Tokens), chunk.State
 		end.request.MaxTokens -= len(chunk.Tokens)
 		if isHeld = isHeld || chunk.IsHeld; !isHeld && len(chunk.Tokens) > 0 && chunk.Finish == engine.FinishNone && end.request.MaxTokens > 0 {
@@ -154,6 +154,26 @@ func compareWithServer(t *testing.T, s *stockServer, input engine.Input, request
 	}
 	if actual := (tokenCounts{request.OutputStart, len(whole.Tokens)}); actual != direct.Usage {
 		t.Errorf("token counts are %+v, expected the server's %+v", actual, direct.Usage)
+	}
+}
+
+// testCachedTokens sends each prompt twice in one scope, and then in another, whose cache lacks it as after an eviction.
+func testCachedTokens(t *testing.T, s *stockServer) {
+	driver := openDriver(t, s)
+	schema := []byte(scriptedmodel.Schema)
+	for name, parameters := range map[string]engine.Parameters{"text": {}, "schema": {Schema: schema}, "schema without reasoning": {Schema: schema, Reasoning: "none"}} {
+		input := newChatInput(parameters)
+		input.Messages[0].Text = strings.Repeat("long ", 100)
+		request, err := newRequest(t.Context(), driver, input, 20)
+		mustSucceed(t, err)
+		for index, scope := range []string{name, name, "other " + name} {
+			prefilledCount := 0
+			request.CacheScope = scope
+			mustSucceed(t, driver.Generate(t.Context(), &request, func(chunk upstream.Chunk) { prefilledCount = max(prefilledCount, chunk.PrefilledTokens) }))
+			if isCached := index == 1; isCached && prefilledCount > len(request.Tokens)/2 || !isCached && prefilledCount != len(request.Tokens) {
+				t.Errorf("%s: request %d has prefilled %d of %d tokens", name, index, prefilledCount, len(request.Tokens))
+			}
+		}
 	}
 }
 

@@ -63,6 +63,7 @@ func TestStockServer(t *testing.T) {
 		servers = append(servers, &stockServer{process, client, listing.Data})
 	}
 	t.Run("ContinuesAfterEveryChunk", func(t *testing.T) { testEveryChunk(t, servers) })
+	t.Run("ReportsCachedTokens", func(t *testing.T) { testCachedTokens(t, servers[0]) })
 	t.Run("KeepsTextFromBecomingControlTokens", func(t *testing.T) { testControlTokens(t, servers[0]) })
 	t.Run("RefusesInvalidInput", func(t *testing.T) { testInvalidInput(t, servers[0]) })
 	t.Run("AbortsCanceledTurns", func(t *testing.T) { testAborts(t, servers[0]) })

@@ -100,6 +100,7 @@ func (t *turn) createBody() chat.Object {
 	request := t.request
 	body := chat.NewSamplingOptions(request.Parameters, request.MaxTokens-(len(t.tokens)-len(request.Tokens)))
 	body["model"], body["stream"], body["cache_salt"] = t.server.model, true, request.CacheScope
+	body["return_cached_tokens_details"] = true
 	if request.Model != t.server.model {
 		body["lora_path"] = request.Model
 	}
@@ -108,6 +109,26 @@ func (t *turn) createBody() chat.Object {
 		body["seed"] = request.Seed
 	}
 	return body
+}
+
+// extension is the field sglext of the events at the end of a stream.
+type extension struct {
+	Tokens [][]uint32 `json:"output_ids"`
+	// Cached is absent if no token was cached.
+	Cached struct {
+		Device  int `json:"device"`
+		Host    int `json:"host"`
+		Storage int `json:"storage"`
+	} `json:"cached_tokens_details"`
+}
+
+func (e *extension) countCachedTokens() int {
+	return e.Cached.Device + e.Cached.Host + e.Cached.Storage
+}
+
+// reportPrefill follows a complete stream, for which the server has found cachedCount tokens in its cache.
+func (t *turn) reportPrefill(cachedCount int) {
+	t.emit(upstream.Chunk{PrefilledTokens: max(len(t.request.Tokens)-cachedCount, 0)})
 }
 
 // completeText streams the rest of the turn, or the reasoning of a constrained one.
@@ -128,10 +149,13 @@ func (t *turn) completeText(ctx context.Context) error {
 		Usage struct {
 			TokenCount int `json:"completion_tokens"`
 		} `json:"usage"`
+		Extension extension `json:"sglext"`
 	}
 	var tokens []uint32
-	usedCount := 0
-	return upstream.PostStream(ctx, t.client, "/v1/completions", body, func(event *textEvent) error {
+	var lastError error
+	usedCount, cachedCount := 0, 0
+	err := upstream.PostStream(ctx, t.client, "/v1/completions", body, func(event *textEvent) error {
+		cachedCount += event.Extension.countCachedTokens()
 		chunk, isLast, err := event.ConvertChoice()
 		if err != nil || len(event.Choices) == 0 {
 			return err
@@ -143,8 +167,17 @@ func (t *turn) completeText(ctx context.Context) error {
 		}
 		chunk.Tokens, tokens, usedCount = tokens[:count], tokens[count:], usedCount+count
 		t.pending.IsHeld = hasRawSchema
-		return t.addChunk(ctx, chunk, isLast)
+		if err := t.addChunk(ctx, chunk, isLast); !isLast || !errors.Is(err, errAnswerStarts) {
+			return err
+		}
+		lastError = errAnswerStarts // The count of cached tokens follows.
+		return nil
 	})
+	if err != nil {
+		return err
+	}
+	t.reportPrefill(cachedCount)
+	return lastError
 }
 
 func (t *turn) addChunk(ctx context.Context, chunk upstream.Chunk, isLast bool) error {
@@ -224,13 +257,13 @@ func (t *turn) completeChat(ctx context.Context) error {
 	body["input_ids"], body["return_output_ids_in_sglext"], body["continue_final_message"] = t.tokens, true, len(messages) > 1
 	type chatEvent struct {
 		chat.Event
-		Extension struct {
-			Tokens [][]uint32 `json:"output_ids"`
-		} `json:"sglext"`
+		Extension extension `json:"sglext"`
 	}
 	defer t.startProgressChecks(ctx)()
 	var finish engine.Finish
-	return upstream.PostStream(ctx, t.client, "/v1/chat/completions", body, func(event *chatEvent) error {
+	cachedCount := 0
+	err := upstream.PostStream(ctx, t.client, "/v1/chat/completions", body, func(event *chatEvent) error {
+		cachedCount += event.Extension.countCachedTokens()
 		chunk, isLast, err := event.ConvertChoice()
 		if err != nil {
 			return err
@@ -246,6 +279,10 @@ func (t *turn) completeChat(ctx context.Context) error {
 		t.finishTurn(finish)
 		return nil
 	})
+	if err == nil {
+		t.reportPrefill(cachedCount)
+	}
+	return err
 }
 
 // startProgressChecks reports progress while the server generates, because a parser may send nothing during

@@ -161,7 +161,7 @@ func (p *plan) createBody(request *upstream.Request) chat.Object {
 	maps.Copy(options, chat.NewSamplingOptions(request.Parameters, request.MaxTokens))
 	options["seed"] = request.Seed
 	body := chat.Object{
-		"model": request.Model, "token_ids": request.Tokens, "sampling_params": options, "stream": true,
+		"model": request.Model, "token_ids": request.Tokens, "sampling_params": options, "stream": true, "stream_options": chat.Object{"include_usage": true},
 		"output_mode": "derender", "parse_context": p.ParseContext, "reasoning_parser_kwargs": p.ReasoningParserKwargs,
 	}
 	if request.IsRaw {
@@ -176,6 +176,17 @@ func (p *plan) createBody(request *upstream.Request) chat.Object {
 	return body
 }
 
+// generateEvent is an event of generatePath. The last has no choice, and the whole Usage.
+type generateEvent struct {
+	chat.Event
+	Usage *struct {
+		// Details is absent without --enable-prompt-tokens-details. No token then counts as cached, as in the server's own API.
+		Details struct {
+			CachedTokens int `json:"cached_tokens"`
+		} `json:"prompt_tokens_details"`
+	} `json:"usage"`
+}
+
 func (d *driver) Generate(ctx context.Context, request *upstream.Request, emit func(upstream.Chunk)) error {
 	plan, err := d.getPlan(ctx, request)
 	if err != nil {
@@ -186,7 +197,10 @@ func (d *driver) Generate(ctx context.Context, request *upstream.Request, emit f
 	if len(request.Tokens) > request.OutputStart {
 		replay = newReplay(d.client, request, plan, gate)
 	}
-	return upstream.PostStream(ctx, d.client, generatePath, plan.createBody(request), func(event *chat.Event) error {
+	return upstream.PostStream(ctx, d.client, generatePath, plan.createBody(request), func(event *generateEvent) error {
+		if event.Usage != nil && len(event.Choices) == 0 {
+			emit(upstream.Chunk{PrefilledTokens: len(request.Tokens) - event.Usage.Details.CachedTokens})
+		}
 		chunk, isLast, err := event.ConvertChoice()
 		switch {
 		case err != nil || len(event.Choices) == 0:

@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"github.com/caldera-inference/tandem/engine"
+	"github.com/caldera-inference/tandem/internal/testtools/knownissue"
 	"github.com/caldera-inference/tandem/internal/upstream"
 )
 
@@ -43,6 +44,36 @@ func TestAbortIsNoFinish(t *testing.T) {
 	if err == nil || errors.Is(err, engine.ErrInvalidInput) {
 		t.Errorf("error is %v, expected a failure of the server", err)
 	}
+}
+
+// listChunks returns those of a turn with a prompt of ten tokens, whose stream ends with usage.
+func listChunks(t *testing.T, usage string) (chunks []upstream.Chunk) {
+	client := startServer(t, func(writer http.ResponseWriter, _ *http.Request) {
+		fmt.Fprint(writer, `data: {"choices":[{"token_ids":[1],"text":"a"}]}`+"\n\n", `data: {"choices":[{"token_ids":[2],"finish_reason":"stop"}]}`+"\n\n",
+			`data: {"choices":[],"usage":`+usage+"}\n\n")
+	})
+	request := &upstream.Request{IsRaw: true, Tokens: make([]uint32, 10), OutputStart: 10, MaxTokens: 5}
+	if err := New(client).Generate(t.Context(), request, func(chunk upstream.Chunk) { chunks = append(chunks, chunk) }); err != nil {
+		t.Fatal(err)
+	}
+	return chunks
+}
+
+func TestServerDecidesPrefilledTokens(t *testing.T) {
+	for usage, expected := range map[string]int{`{"prompt_tokens_details":{"cached_tokens":4}}`: 6, `{"prompt_tokens":10}`: 10} {
+		if chunks := listChunks(t, usage); chunks[len(chunks)-1].PrefilledTokens != expected {
+			t.Errorf("the usage %s gives the chunks %+v, expected %d prefilled tokens", usage, chunks, expected)
+		}
+	}
+}
+
+// A cancel, a stop string or a failover can end the stream after any token, and the node then keeps its own estimate.
+func TestInterruptedTurnHasTheServersCachedTokens(t *testing.T) {
+	var violations []string
+	if first := listChunks(t, `{"prompt_tokens_details":{"cached_tokens":4}}`)[0]; first.PrefilledTokens != 6 {
+		violations = append(violations, "the first token lacks the count of prefilled tokens")
+	}
+	knownissue.Issue{Violation: "lacks the count of prefilled tokens$"}.CheckViolations(t, violations...)
 }
 
 // In each text, r is a token of reasoning, t of text, c of a call, and _ one without output. A capital is held.
