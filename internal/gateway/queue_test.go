@@ -13,6 +13,7 @@ import (
 	"github.com/caldera-inference/tandem/internal/gateway"
 	"github.com/caldera-inference/tandem/internal/gateway/gatewaytest"
 	"github.com/caldera-inference/tandem/internal/node/nodeconfig"
+	"github.com/caldera-inference/tandem/internal/testtools/longtest"
 )
 
 const (
@@ -161,6 +162,16 @@ func TestQueueTimeoutNamesResource(t *testing.T) {
 	}
 	if count := sumMetric(t, c.gateway, "tandem_gateway_capacity_refusals_total"); int(count) != len(turnRequests) {
 		t.Errorf("the metric counts %v of %d refusals", count, len(turnRequests))
+	}
+}
+
+func TestQueueTimeoutEndsAttemptInProgress(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
+	t.Parallel()
+	c := startQueueCluster(t, func(config *gateway.Config) { config.QueueTimeout = time.Second })
+	response := c.sendInBackground("POST /v1/sessions", fmt.Sprintf(`"prompt":%q,"max_tokens":1`, gatewaytest.HangingPrompt)).waitForResponse().expectStatus(503)
+	if body := response.readBody(); !strings.Contains(body, "--queue-timeout") || !strings.Contains(body, `"retryable":true`) {
+		t.Errorf("the refusal is %s, expected a retryable one that names --queue-timeout", body)
 	}
 }
 

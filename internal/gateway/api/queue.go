@@ -2,6 +2,7 @@ package api
 
 import (
 	"context"
+	"errors"
 	"net/http"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -39,10 +40,18 @@ func (c *Call) routeThroughQueue(ctx context.Context, operation wire.Request) *w
 	waiting, cancel := context.WithCancel(request.client)
 	defer cancel()
 	defer context.AfterFunc(ctx, cancel)()
+	attempts, endAttempts := c.service.config.Queue.LimitAttempts(ctx)
+	defer endAttempts()
 	reply, wait := c.service.config.Queue.Admit(waiting, queue.Turn{
 		Request: operation,
 		Size:    waitingRequestSize + request.charge.usedBytes + int64(operation.GetPayloadSize()),
-		Send:    func(attempt wire.Request) *wire.Reply { return c.routeOperation(ctx, attempt) },
+		Send: func(attempt wire.Request) *wire.Reply {
+			reply := c.routeOperation(attempts, attempt)
+			if reply.Code != wire.CodeOK && errors.Is(context.Cause(attempts), queue.ErrTimeout) {
+				return &wire.Reply{Code: wire.CodeSessionUnavailable, Message: queue.ErrTimeout.Error()}
+			}
+			return reply
+		},
 		// The queue's own limit applies instead, so that waiting requests leave their tenant's other ones their memory.
 		OnWait: func() { request.charge.limitBytes(0) },
 	})

@@ -2,6 +2,7 @@ package cellpool
 
 import (
 	"context"
+	"errors"
 	"math/rand/v2"
 	"time"
 
@@ -137,6 +138,9 @@ func (e *callEnvironment) SendAttempt(ctx context.Context, attempt cellrouter.At
 			}
 			wasAvoided = isAvoided
 		case <-ctx.Done():
+			if errors.Is(ctx.Err(), context.DeadlineExceeded) { // The client has not left, and gets an error.
+				return handler.abandon(target.router.Refuse)
+			}
 			return handler.abandon(target.router.Close)
 		}
 	}

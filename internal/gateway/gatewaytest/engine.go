@@ -23,6 +23,9 @@ const (
 	slowRenderDuration = 9 * time.Second
 )
 
+// HangingPrompt is a prompt whose rendering ends only with its request.
+const HangingPrompt = "Never render this."
+
 // FailingMessage is the text of a last message whose rendering fails on every engine of a Cluster.
 const FailingMessage = "Fail to render this."
 
@@ -44,6 +47,10 @@ func (e poisonableEngine) Render(ctx context.Context, input engine.Input) ([]uin
 	if count := len(input.Messages); count > 0 && input.Messages[count-1].Text == FailingMessage {
 		e.failedRenderCount.Add(1)
 		return nil, io.ErrUnexpectedEOF
+	}
+	if input.Text == HangingPrompt {
+		<-ctx.Done()
+		return nil, ctx.Err()
 	}
 	if input.Text == SlowPrompt {
 		select {

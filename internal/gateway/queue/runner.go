@@ -2,12 +2,20 @@ package queue
 
 import (
 	"context"
+	"errors"
 	"time"
 
 	"github.com/caldera-inference/tandem/internal/gateway/router"
 	"github.com/caldera-inference/tandem/internal/member/driver"
 	"github.com/caldera-inference/tandem/internal/protocol/clock"
 	"github.com/caldera-inference/tandem/internal/protocol/wire"
+)
+
+const (
+	// attemptGrace lets an attempt end that has started just before Config.Timeout. Under overload, most start then.
+	attemptGrace = 2 * time.Second
+	// minStatusTimeout lets a first attempt outlast a failover and an election of etcd, however short Config.Timeout is.
+	minStatusTimeout = 10 * time.Second
 )
 
 // Runner runs a Queue in real time, and implements router.Queue. It is safe for concurrent use. It takes no
@@ -25,6 +33,19 @@ func NewRunner(config Config) *Runner {
 
 // Close stops the timers.
 func (r *Runner) Close() { r.driver.Close() }
+
+// LimitAttempts returns the context for all attempts of a turn that arrives now. Unless Config.Timeout is 0, its deadline
+// bounds the time to the turn's status.
+func (r *Runner) LimitAttempts(ctx context.Context) (context.Context, context.CancelFunc) {
+	timeout := r.queue.config.Timeout
+	if timeout == 0 {
+		return ctx, func() {}
+	}
+	return context.WithTimeoutCause(ctx, max(timeout+attemptGrace, timeout, minStatusTimeout), ErrTimeout) // The sum can overflow.
+}
+
+// ErrTimeout is the cause of the end of a context from LimitAttempts.
+var ErrTimeout = errors.New("no node has started the turn within the gateway's --queue-timeout")
 
 // Turn is a request that starts a turn.
 type Turn struct {

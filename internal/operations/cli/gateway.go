@@ -61,7 +61,7 @@ To restart it, run the same command again. A gateway with the same --name and
 	set.StringVar(&options.httpListen, "http-listen", "127.0.0.1:8080", "`address` for clients")
 	set.Var(&options.apiKeys, "api-keys", "file with a KEY TENANT pair on each line; required unless clients connect on loopback")
 	set.Var(&options.protection, "protection", "what other nodes keep of new sessions, unless a key's line says otherwise; with log, a failover prefills the context again")
-	set.DurationVar(&options.queueTimeout, "queue-timeout", queue.DefaultTimeout, "how long a turn waits for capacity before it gets 503; 0 refuses at once")
+	set.DurationVar(&options.queueTimeout, "queue-timeout", queue.DefaultTimeout, "how long a turn waits for capacity before it gets 503; an attempt in progress gets 2s more, and 10s in all; 0 refuses at once")
 	set.Var(&options.queueMemory, "queue-memory", "memory for the requests that wait for capacity")
 	set.Var(&options.httpsCertificate, "https-cert", "PEM certificate chain; with --https-key, clients are served over HTTPS")
 	set.Var(&options.httpsKey, "https-key", "PEM private key of --https-cert")
