@@ -47,7 +47,9 @@ func (s *Session) serveDelete(c *call.Call) {
 
 // cancelForClient ends the running turn, as request asks.
 func (o *owner) cancelForClient(request *wire.Request) {
-	if request.FollowsFault || !o.claim.IsClaimed() {
+	// The tokens that ran ahead of the claim stay readable, and a client that cancels their turn knows of it.
+	hasReadableTokens := request.Operation == wire.OperationCancel && !request.IsDisconnect && o.session.log.CountOutputTokens() > 0
+	if request.FollowsFault || (!o.claim.IsClaimed() && !hasReadableTokens) {
 		o.cancelTurn(wire.AbandonmentUnclaimed)
 	} else {
 		o.cancelTurn(wire.AbandonmentNone)

@@ -106,18 +106,32 @@ func TestTurnWithoutStoredStartIsFree(t *testing.T) {
 	})
 }
 
-// Tokens that have run ahead of the claim stay in a turn that is cancelled as unclaimed, and so is free.
+// countBillsAfterRefusal lets a turn generate 29 tokens while its request gets a refusal, calls endTurn, and reads them.
+func (w *world) countBillsAfterRefusal(endTurn func()) int {
+	w.requestOutcome(newStoredCreate(storedKey, 1), wire.CodeOK, 2)
+	w.store.faults = []storeFault{{end: w.now + 7*time.Second, share: 1, isLost: true}}
+	request := wire.Request{Operation: wire.OperationTurn, Key: storedKey, After: 2, MaxTokens: 30}
+	w.requestOutcome(request, wire.CodeStoreUnavailable, 0)
+	w.runFor(15 * time.Second)
+	endTurn()
+	w.requestOutcome(request, wire.CodeOK, 2+29+1)
+	return len(w.listUsageRecords()) - 1
+}
+
 func TestTokensOfTurnCancelledBeforeItsStoredStartAreBilled(t *testing.T) {
 	runStoreScript(t, nil, func(w *world) {
-		w.requestOutcome(newStoredCreate(storedKey, 1), wire.CodeOK, 2)
-		w.store.faults = []storeFault{{end: w.now + 7*time.Second, share: 1, isLost: true}}
-		request := wire.Request{Operation: wire.OperationTurn, Key: storedKey, After: 2, MaxTokens: 30}
-		w.requestOutcome(request, wire.CodeStoreUnavailable, 0)
-		w.runFor(15 * time.Second)
-		w.requestOutcome(wire.Request{Operation: wire.OperationCancel, Key: storedKey, After: 2}, wire.CodeOK, 0)
-		w.requestOutcome(request, wire.CodeOK, 2+29+1)
+		cancel := wire.Request{Operation: wire.OperationCancel, Key: storedKey, After: 2}
+		if count := w.countBillsAfterRefusal(func() { w.requestOutcome(cancel, wire.CodeOK, 0) }); count != 1 {
+			w.failCheck("wrong usage record", "the turn has %d bills, expected 1", count)
+		}
+	})
+}
+
+// The turn is free because its client may never return, but its tokens stay readable.
+func TestTokensOfTurnAbandonedBeforeItsStoredStartAreBilled(t *testing.T) {
+	runStoreScript(t, nil, func(w *world) {
 		var violations []string
-		if len(w.listUsageRecords()) != 2 {
+		if w.countBillsAfterRefusal(func() { w.runFor(w.config.AbandonTimeout) }) != 1 {
 			violations = append(violations, "29 delivered tokens are not billed")
 		}
 		knownissue.Issue{Violation: "are not billed$"}.CheckViolations(t, violations...)
