@@ -4,9 +4,11 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"iter"
 	"os"
 	"os/exec"
 	"path/filepath"
+	"slices"
 	"strings"
 	"sync"
 	"testing"
@@ -135,6 +137,29 @@ func checkOverwrites(t *testing.T) {
 		if err := objectstore.CheckConsistency(t.Context(), racyBucket{objectstore.NewMemory(), checksFirst}); !errors.Is(err, objectstore.ErrUnsafe) {
 			t.Errorf("checksFirst %v: error is %v, expected ErrUnsafe", checksFirst, err)
 		}
+	}
+}
+
+// unsortedBucket lists its objects in descending order.
+type unsortedBucket struct{ *objectstore.Memory }
+
+func (b unsortedBucket) List(ctx context.Context, prefix string) iter.Seq2[objectstore.Object, error] {
+	var objects []objectstore.Object
+	for object := range b.Memory.List(ctx, prefix) {
+		objects = append(objects, object)
+	}
+	return func(yield func(objectstore.Object, error) bool) {
+		for _, object := range slices.Backward(objects) {
+			if !yield(object, nil) {
+				return
+			}
+		}
+	}
+}
+
+func TestCheckConsistencyRefusesUnsortedListings(t *testing.T) {
+	if err := objectstore.CheckConsistency(t.Context(), unsortedBucket{objectstore.NewMemory()}); !errors.Is(err, objectstore.ErrUnsafe) {
+		t.Errorf("error is %v, expected ErrUnsafe", err)
 	}
 }
 

@@ -7,6 +7,8 @@ import (
 	"crypto/rand"
 	"errors"
 	"fmt"
+	"slices"
+	"strconv"
 	"sync"
 
 	"golang.org/x/sync/errgroup"
@@ -21,21 +23,46 @@ const probeRaceCount, probeWriterCount = 8, 2
 // ErrUnsafe reports a store that lacks a property of Bucket.
 var ErrUnsafe = errors.New("the store cannot keep sessions safely")
 
-// CheckConsistency returns ErrUnsafe if it sees bucket overwrite an object in Create, or list or read outdated contents.
-// Some S3 servers ignore If-None-Match, and others only when two requests race.
+// CheckConsistency returns ErrUnsafe if it sees bucket overwrite an object in Create, list or read outdated contents, or list
+// out of order. Some S3 servers ignore If-None-Match, and others only when two requests race.
 func CheckConsistency(ctx context.Context, bucket Bucket) error {
-	var group errgroup.Group
-	for range probeRaceCount {
-		group.Go(func() error {
-			prefix := ProbePrefix + rand.Text() + "/"
-			key := prefix + "probe"
-			return cmp.Or(checkRace(ctx, bucket, prefix, key), bucket.Delete(ctx, key))
-		})
+	prefix := ProbePrefix + rand.Text() + "/"
+	keys := make([]string, probeRaceCount)
+	for index := range keys {
+		keys[index] = prefix + strconv.Itoa(index)
 	}
-	return group.Wait()
+	runForEachKey := func(run func(key string) error) error {
+		var group errgroup.Group
+		for _, key := range keys {
+			group.Go(func() error { return run(key) })
+		}
+		return group.Wait()
+	}
+	err := runForEachKey(func(key string) error { return checkRace(ctx, bucket, key) })
+	if err == nil {
+		err = checkListing(ctx, bucket, prefix, len(keys))
+	}
+	return cmp.Or(err, runForEachKey(func(key string) error { return bucket.Delete(ctx, key) }))
 }
 
-func checkRace(ctx context.Context, bucket Bucket, prefix, key string) error {
+func checkListing(ctx context.Context, bucket Bucket, prefix string, objectCount int) error {
+	var keys []string
+	for object, err := range bucket.List(ctx, prefix) {
+		if err != nil {
+			return err
+		}
+		keys = append(keys, object.Key)
+	}
+	switch {
+	case len(keys) < objectCount:
+		return fmt.Errorf("%w: a listing lacks an object that was just written", ErrUnsafe)
+	case !slices.IsSorted(keys):
+		return fmt.Errorf("%w: its listings are not sorted by key, as in S3's directory buckets", ErrUnsafe)
+	}
+	return nil
+}
+
+func checkRace(ctx context.Context, bucket Bucket, key string) error {
 	var results [probeWriterCount + 1]error
 	createObject := func(index int) { results[index] = bucket.Create(ctx, key, []byte{byte(index)}) }
 	var writers sync.WaitGroup
@@ -61,8 +88,5 @@ func checkRace(ctx context.Context, bucket Bucket, prefix, key string) error {
 			return fmt.Errorf("%w: its put-if-absent is not atomic, and has overwritten an object", ErrUnsafe)
 		}
 	}
-	for _, err := range bucket.List(ctx, prefix) {
-		return err
-	}
-	return fmt.Errorf("%w: a listing lacks the object that was just written", ErrUnsafe)
+	return nil
 }

@@ -53,6 +53,7 @@ func TestNameIdentifiesTheStore(t *testing.T) {
 func TestOpenNamesTheMistake(t *testing.T) {
 	for location, expected := range map[string]string{
 		"file://relative/path": "three slashes", "https://127.0.0.1/bucket": "must be file, s3, gs or azblob", "s3:///prefix": "no bucket",
+		"s3://bucket?endpoint=http://127.0.0.1:1&zonal=true": "grpc and zonal",
 	} {
 		if _, _, err := Open(t.Context(), location); err == nil || !strings.Contains(err.Error(), expected) {
 			t.Errorf("%s: error is %v, expected %q", location, err, expected)

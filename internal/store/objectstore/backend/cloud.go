@@ -33,6 +33,10 @@ func openCloudBucket(ctx context.Context, location *url.URL, classifyError error
 		return nil, "", errors.New("the URL names no bucket")
 	}
 	query := location.Query()
+	// A zonal bucket shows a partly written object, and gRPC reports a conflict with an error that classifyGCSError lacks.
+	if query.Has("grpc") || query.Has("zonal") {
+		return nil, "", errors.New("the parameters grpc and zonal are not supported; use a regional bucket without them")
+	}
 	if prefix := strings.Trim(strings.Trim(location.Path, "/")+"/"+query.Get("prefix"), "/"); prefix != "" {
 		query.Set("prefix", prefix+"/")
 	}
