@@ -64,12 +64,6 @@ func TestOverload(t *testing.T) {
 			config.NodeCount, config.RackCount, config.WorkerCount, config.GatewayArguments = 6, 3, -1, refuseAtOnce
 			runSuites(t, config, func(suite *harness.Suite) {
 				suite.Run("rack_killed", func(s *harness.Scenario) {
-					if name == "link" {
-						// In some runs, a session gets no standby. See docs/known-issues.md.
-						s.IsKnownIssue = func(status client.Status) bool {
-							return status.Protection == client.ProtectionRepairing && status.Standby == "" && status.CompleteCopies >= 2
-						}
-					}
 					admitted := startAdmittedStreams(s, requestCount, 1, maxTokens)
 					s.T.Logf("%d of %d sessions were admitted", len(admitted), requestCount)
 					if len(admitted) == 0 || len(admitted) > requestCount/2 {

@@ -164,12 +164,7 @@ func (s *Scenario) EndSessions() {
 		if session.Turn.eventCount.Load() == 0 {
 			s.WaitForEvents(1, session.Turn)
 		}
-		knownIssueTime := time.Now().Add(waitTimeout - time.Second)
 		status := session.WaitForStatus(func(status client.Status) bool {
-			if s.IsKnownIssue != nil && time.Now().After(knownIssueTime) && s.IsKnownIssue(status) {
-				s.T.Logf("expected failure: the status is still %+v", status)
-				return true
-			}
 			return status.State == client.StateFailed || status.Protection == client.ProtectionStored || s.isProtected(status)
 		})
 		if status.State == client.StateGenerating {

@@ -9,7 +9,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/caldera-inference/tandem/client"
 	"github.com/caldera-inference/tandem/internal/operations/cluster"
 	"github.com/caldera-inference/tandem/internal/testtools/hoststall"
 	"github.com/caldera-inference/tandem/test/history"
@@ -33,9 +32,6 @@ type Scenario struct {
 	Limits history.Limits
 	// InspectHistory, if set, receives the history for further checks.
 	InspectHistory func(*history.History)
-	// IsKnownIssue, if set, identifies a status in which an open bug leaves a session.
-	// EndSessions logs it as an expected failure.
-	IsKnownIssue func(client.Status) bool
 
 	startedAt time.Time
 	// ctx bounds the goroutines of all clients.

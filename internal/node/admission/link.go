@@ -5,6 +5,11 @@ import "github.com/caldera-inference/tandem/internal/node/nodeconfig"
 // FollowLink sets Capacity.LinkStreams for streams of tokenRate with partnerCount partners, and for the spacing of
 // snapshots that the restore limit permits. It reports whether the running turns are together faster than the link.
 func (l *Ledger) FollowLink(settings *nodeconfig.Settings, tokenRate float64, partnerCount int) (isSaturated bool) {
+	copiedCount := max(l.totals.Owned.CountCopiedStreams()*settings.BuddyCount, l.totals.BuddyCount.CountCopiedStreams())
+	if settings.Engine.NeedsPacing && !settings.HasSnapshots() {
+		// Each stream's traffic is constant, but a failover admits its buddies beyond Capacity.LinkStreams.
+		return copiedCount > settings.CountSaturatingStreams(partnerCount)
+	}
 	measured := *settings
 	measured.TokenRate = tokenRate
 	streamCount, keptCount := measured.CountLinkStreams(partnerCount, l.estimateLag(settings)), 0
@@ -14,5 +19,5 @@ func (l *Ledger) FollowLink(settings *nodeconfig.Settings, tokenRate float64, pa
 	}
 	// An engine that is faster than the link still serves one stream, whose tokens wait for its blocks.
 	l.capacity.LinkStreams = max(streamCount, keptCount, min(settings.BuddyCount, settings.CountLinkStreams(partnerCount, 0)))
-	return max(l.totals.Owned.CountCopiedStreams()*settings.BuddyCount, l.totals.BuddyCount.CountCopiedStreams()) > streamCount
+	return copiedCount > streamCount
 }

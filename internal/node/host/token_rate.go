@@ -21,9 +21,6 @@ type tokenRate struct {
 // spacing of snapshots that the restore limit permits.
 func (h *Host) followTokenRate() {
 	n := h.services
-	if n.Settings.Engine.NeedsPacing && !n.Settings.HasSnapshots() {
-		return
-	}
 	rate := n.Settings.TokenRate
 	if !n.Settings.Engine.NeedsPacing {
 		h.tokenRate.estimate = n.Scheduler.EstimateTokenRate(n.Now.Running, rate)

@@ -124,13 +124,22 @@ func (s *Settings) CountMarginTokens() int {
 // CountLinkStreams returns the number of streams that one direction of the link budget carries
 // to or from partnerCount partners. Their snapshots count only if the permitted lag lagTokens is not 0.
 func (s *Settings) CountLinkStreams(partnerCount, lagTokens int) int {
+	return s.countStreamsInShare(streamShare, partnerCount, lagTokens)
+}
+
+// CountSaturatingStreams returns the number of streams without snapshots that fit if nothing remains for inputs and repair.
+func (s *Settings) CountSaturatingStreams(partnerCount int) int {
+	return s.countStreamsInShare(1, partnerCount, 0)
+}
+
+func (s *Settings) countStreamsInShare(share float64, partnerCount, lagTokens int) int {
 	if s.Budget.Rate <= 0 {
 		return 0
 	}
 	if s.TokenRate == 0 {
 		return math.MaxInt32
 	}
-	stepBytes := int(min(s.Budget.Rate*streamShare/s.TokenRate, math.MaxInt32))
+	stepBytes := int(min(s.Budget.Rate*share/s.TokenRate, math.MaxInt32))
 	appendCount := 2 / s.BuddyCount // for each buddy, because a standby gets them too
 	bytesPerToken := s.GetBytesPerToken()
 	if lagTokens > 0 {

@@ -436,3 +436,18 @@ func TestRebalanceTargetNeedsMemory(t *testing.T) {
 		t.Fatalf("a node without memory causes the moves %+v", moves)
 	}
 }
+
+func TestThirdVoterPrecedesRebalanceCopy(t *testing.T) {
+	for _, searchFails := range []bool{false, true} {
+		f := newLoadedFixture(90, 90)
+		f.setConditions(conditions{2: "overcommitted"})
+		*f.nodes[4].Load = wire.Load{FreeSlots: slotCount, FreeBlocks: memoryBlocks}
+		for index := range f.sessions {
+			f.sessions[index].Standby, f.sessions[index].HasNoSpare = Copy{}, searchFails
+		}
+		moves := f.PlanRebalance(Activity{}, func() []Session { return f.sessions })
+		if slices.ContainsFunc(moves, Move.AddsBuddy) != searchFails {
+			t.Errorf("with HasNoSpare %t, the moves are %+v", searchFails, moves)
+		}
+	}
+}

@@ -158,7 +158,7 @@ func (r *rebalancePlan) addCopy(target Node, replacesAny bool) {
 			continue
 		}
 		hasMemory := replacesAny || r.planner.config.Ledger.HasSpaceBelowLimit(target.Member, target.Load, session.TurnBlocks)
-		if !hasMemory || !session.Requirement.IsMetBy(target.Member) {
+		if !hasMemory || !session.Requirement.IsMetBy(target.Member) || session.awaitsThirdVoter() {
 			continue
 		}
 		copiedBlocks := session.Blocks
