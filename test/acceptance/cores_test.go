@@ -83,5 +83,9 @@ func reserveCores(t *testing.T) {
 	err := getFreeMillicores().Acquire(t.Context(), count)
 	time.AfterFunc(startInterval, startMutex.Unlock)
 	requireNoError(t, err)
-	t.Cleanup(func() { getFreeMillicores().Release(count) })
+	start := time.Now()
+	t.Cleanup(func() {
+		getFreeMillicores().Release(count)
+		t.Logf("cores: %.1f for %v; longest host stall %v", float64(count)/1000, time.Since(start).Round(time.Second), hostStalls.findLongest(start, time.Now()))
+	})
 }

@@ -26,20 +26,17 @@ type network struct {
 	unidentifiedCount atomic.Int64
 }
 
-// findDialer returns the member whose process has the other end of connection.
+// findDialer returns the member whose process has the other end of connection, or nil if it has closed that end.
 func (n *network) findDialer(connection net.Conn) *member {
-	table, _ := os.ReadFile("/proc/net/tcp")
-	addresses := fmt.Sprintf(": 0100007F:%04X 0100007F:%04X 01 ", connection.RemoteAddr().(*net.TCPAddr).Port, connection.LocalAddr().(*net.TCPAddr).Port)
-	_, row, _ := strings.Cut(string(table), addresses)
-	row, _, _ = strings.Cut(row, "\n")
-	const inodeIndex = 5
-	if fields := strings.Fields(row); len(fields) > inodeIndex {
-		for _, m := range slices.Concat(n.cluster.Nodes, n.cluster.Gateways) {
-			paths, _ := filepath.Glob(fmt.Sprintf("/proc/%d/fd/*", n.cluster.getPID(m)))
-			for _, path := range paths {
-				if target, _ := os.Readlink(path); target == "socket:["+fields[inodeIndex]+"]" {
-					return m
-				}
+	socket, err := findPeerSocket(connection)
+	if err != nil {
+		return nil
+	}
+	for _, m := range slices.Concat(n.cluster.Nodes, n.cluster.Gateways) {
+		paths, _ := filepath.Glob(fmt.Sprintf("/proc/%d/fd/*", n.cluster.getPID(m)))
+		for _, path := range paths {
+			if target, _ := os.Readlink(path); target == socket {
+				return m
 			}
 		}
 	}
@@ -59,10 +56,7 @@ func (n *network) forwardConnection(inbound net.Conn, listener *member) {
 	go func() {
 		defer n.unidentifiedCount.Add(-1)
 		defer close(isIdentified)
-		// The kernel's table can omit a row while other sockets change.
-		for attempt := 0; attempt < 5 && dialer == nil; attempt++ {
-			dialer = n.findDialer(inbound)
-		}
+		dialer = n.findDialer(inbound)
 	}()
 	isBlocked := func(isFromDialer bool) bool {
 		p := n.partition.Load()

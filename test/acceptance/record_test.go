@@ -114,7 +114,8 @@ func (c *cluster) checkRecord(allowedCodes ...string) {
 	c.t.Helper()
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	var longestGap, longestHeaderDelay, longestFirstTokenDelay time.Duration
+	var longestGap, longestFirstTokenDelay time.Duration
+	var slowest exchange
 	var longestGapEnd time.Time
 	gapLimit := cmp.Or(c.gapLimit, pauseLimit)
 	eventCount, codeCounts, violationCounts := 0, map[string]int{}, map[string]int{}
@@ -131,7 +132,9 @@ func (c *cluster) checkRecord(allowedCodes ...string) {
 		if e.LongestGap > longestGap {
 			longestGap, longestGapEnd = e.LongestGap, e.LongestGapEnd
 		}
-		longestHeaderDelay = max(longestHeaderDelay, e.HeaderDelay)
+		if e.HeaderDelay > slowest.HeaderDelay {
+			slowest = e
+		}
 		longestFirstTokenDelay = max(longestFirstTokenDelay, e.FirstTokenDelay)
 		for violation, isPresent := range map[string]bool{
 			"broken connection":                    e.TransportError != "",
@@ -152,7 +155,7 @@ func (c *cluster) checkRecord(allowedCodes ...string) {
 			lastFault = fmt.Sprintf("outage %d (%s)", index, o.Signal)
 		}
 	}
-	c.t.Logf("record: %d outages, %d exchanges, %d events; longest gap %v after %s, status %v, first token %v; errors %v; violations %v",
-		len(c.outages), len(c.exchanges), eventCount, longestGap.Round(time.Millisecond), lastFault, longestHeaderDelay.Round(time.Millisecond),
-		longestFirstTokenDelay.Round(time.Millisecond), codeCounts, violationCounts)
+	c.t.Logf("record: %d outages, %d exchanges, %d events; longest gap %v after %s, status %v (%d %s to %.40q), first token %v; errors %v; violations %v",
+		len(c.outages), len(c.exchanges), eventCount, longestGap.Round(time.Millisecond), lastFault, slowest.HeaderDelay.Round(time.Millisecond),
+		slowest.Status, slowest.Error.Code, slowest.Request, longestFirstTokenDelay.Round(time.Millisecond), codeCounts, violationCounts)
 }
