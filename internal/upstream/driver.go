@@ -49,8 +49,9 @@ type Description struct {
 	MaxContextTokens int
 	// SlotCount, unless 0, is the number of requests that the server runs at once.
 	SlotCount int
-	// LimitedOptions is that of engine.Info.
+	// LimitedOptions and Features are those of engine.Info.
 	LimitedOptions []string
+	Features       engine.Features
 }
 
 // Request is a new turn, or its continuation after the last Chunk that is saved.
@@ -77,6 +78,8 @@ type Request struct {
 // reports progress, and any output that it has joins the next chunk.
 type Chunk struct {
 	Tokens []uint32
+	// Logprobs has the engine.Event.Logprobs of each of Tokens, if the request asks for them.
+	Logprobs [][]engine.Logprob
 	// Text, Deltas and Finish are those of engine.Event, without a limit of size. Finish
 	// needs a token in this chunk, or in a held one.
 	Text   []byte

@@ -51,6 +51,7 @@ func (e *encoder) addChunk(chunk Chunk) ([]engine.Event, error) {
 // Append adds the tokens and the output of next to c, and adopts its state.
 func (c *Chunk) Append(next Chunk) {
 	c.Tokens, c.Text = append(c.Tokens, next.Tokens...), append(c.Text, next.Text...)
+	c.Logprobs = append(c.Logprobs, next.Logprobs...)
 	for _, delta := range next.Deltas {
 		if count := len(c.Deltas); count == 0 || c.Deltas[count-1].Kind != delta.Kind || delta.Kind == engine.DeltaToolName {
 			c.Deltas = append(c.Deltas, engine.Delta{Kind: delta.Kind})
@@ -70,6 +71,9 @@ func encodeChunk(chunk *Chunk) (engine.Event, error) {
 	events := make([]engine.Event, len(chunk.Tokens))
 	for index, token := range chunk.Tokens {
 		events[index] = engine.Event{Kind: engine.EventToken, Token: token}
+		if index < len(chunk.Logprobs) {
+			events[index].Logprobs = chunk.Logprobs[index]
+		}
 		moveOutput(chunk, &events[index])
 	}
 	if len(chunk.Text)+len(chunk.Deltas) > 0 {

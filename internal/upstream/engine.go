@@ -126,6 +126,7 @@ func (e *Engine) describeServer(ctx context.Context) (info engine.Info, slotCoun
 		TokensPerBlock:   tokensPerPlaceholder,
 		IsLogOnly:        true,
 		LimitedOptions:   description.LimitedOptions,
+		Features:         description.Features,
 		StateSize:        MaxDriverStateSize,
 		SupportsRaw:      true,
 		MaxContextTokens: description.MaxContextTokens,

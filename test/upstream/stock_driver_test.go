@@ -143,7 +143,7 @@ func compareWithServer(t *testing.T, s *stockServer, input engine.Input, request
 	if !input.IsRaw {
 		body = chat.NewRequest(modelName, input.Parameters, input.Parameters.Tools, input.Messages...)
 	}
-	maps.Copy(body, chat.NewSamplingOptions(input.Parameters, request.MaxTokens))
+	maps.Copy(body, chat.NewSamplingOptions(input.Parameters, 0, request.MaxTokens))
 	direct, err := readCompletion(t.Context(), s.client, body)
 	mustSucceed(t, err)
 	if input.Parameters.SingleToolCall { // SGLang makes further calls.

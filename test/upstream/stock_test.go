@@ -66,6 +66,7 @@ func TestStockServer(t *testing.T) {
 	t.Run("ReportsCachedTokens", func(t *testing.T) { testCachedTokens(t, servers[0]) })
 	t.Run("KeepsTextFromBecomingControlTokens", func(t *testing.T) { testControlTokens(t, servers[0]) })
 	t.Run("RefusesInvalidInput", func(t *testing.T) { testInvalidInput(t, servers[0]) })
+	t.Run("AppliesOptions", func(t *testing.T) { testStockOptions(t, servers[0]) })
 	t.Run("AbortsCanceledTurns", func(t *testing.T) { testAborts(t, servers[0]) })
 	t.Run("Faults", func(t *testing.T) { testStockFaults(t, servers, keyPath) })
 }

@@ -2,6 +2,7 @@ package turn
 
 import (
 	"context"
+	"slices"
 	"strings"
 
 	"github.com/caldera-inference/tandem/engine"
@@ -15,6 +16,9 @@ func (t *Turn) FormatGBNF(ctx context.Context) (string, error) {
 	return t.constraint.FormatGBNF(ctx)
 }
 
+// HasText reports whether token adds anything to a turn's output.
+func (f *Factory) HasText(token uint32) bool { return f.visibleTexts[token] != "" }
+
 // AddTokens returns the events for tokens that a server has drawn, without their IDs. With isEnd, the last
 // of them ends the turn. If the turn does not allow them, it returns none and stays unchanged.
 func (t *Turn) AddTokens(ctx context.Context, tokens []uint32, isEnd bool) (events []*engine.Event, err error) {
@@ -25,7 +29,8 @@ func (t *Turn) AddTokens(ctx context.Context, tokens []uint32, isEnd bool) (even
 		}
 	}
 	t.constraint.StartToken(ctx)
-	if text := strings.Join(texts, ""); !t.isFreeText && !t.constraint.AllowsOutput(text, isEnd) {
+	needsCompleteOutput := isEnd && !slices.Contains(t.stopTokens, tokens[len(tokens)-1])
+	if text := strings.Join(texts, ""); !t.isFreeText && !t.constraint.AllowsOutput(text, needsCompleteOutput) {
 		return nil, t.constraint.GetError()
 	}
 	for index, token := range tokens {

@@ -5,6 +5,8 @@ import (
 	"fmt"
 	"slices"
 
+	"github.com/go-json-experiment/json/jsontext"
+
 	"github.com/caldera-inference/tandem/engine"
 	"github.com/caldera-inference/tandem/internal/upstream"
 )
@@ -26,6 +28,8 @@ type Choice struct {
 		} `json:"tool_calls"`
 	} `json:"delta"`
 	FinishReason string `json:"finish_reason"`
+	// Logprobs has a format that depends on the server.
+	Logprobs jsontext.Value `json:"logprobs"`
 }
 
 // Event is an event of a stream.

@@ -1,9 +1,11 @@
 package chat
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"regexp"
 	"slices"
 
@@ -86,8 +88,25 @@ func (r *Renderer) probeLaterSystemRole(ctx context.Context) (bool, error) {
 	return slices.Equal(regexp.MustCompile(`probe-\d`).FindAllString(rendered, -1), texts), err
 }
 
+// checkOptionTokens refuses the option name if one of its tokens is outside the vocabulary.
+func (r *Renderer) checkOptionTokens(ctx context.Context, name string, tokens []uint32) error {
+	if len(tokens) == 0 {
+		return nil
+	}
+	if err := r.tokenizer.CheckToken(ctx, r.model, slices.Max(tokens)); err != nil {
+		return fmt.Errorf("%s has the token ID %d: %w", name, slices.Max(tokens), err)
+	}
+	return nil
+}
+
 // Render implements upstream.Driver.
 func (r *Renderer) Render(ctx context.Context, input engine.Input) (tokens []uint32, err error) {
+	if err := cmp.Or(
+		r.checkOptionTokens(ctx, "stop_token_ids", input.Parameters.StopTokens),
+		r.checkOptionTokens(ctx, "logit_bias", slices.Collect(maps.Keys(input.Parameters.LogitBias))),
+	); err != nil {
+		return nil, err
+	}
 	switch {
 	case len(input.Tokens) > 0:
 		return input.Tokens, r.tokenizer.CheckToken(ctx, r.model, slices.Max(input.Tokens))

@@ -89,13 +89,21 @@ func NewRequest(model string, parameters engine.Parameters, tools []engine.Tool,
 	return request
 }
 
-// NewSamplingOptions returns every option, so that the server's defaults do not apply.
-func NewSamplingOptions(parameters engine.Parameters, maxTokens int) Object {
+// NewSamplingOptions returns every option but the log probabilities, so that the server's defaults do
+// not apply. The turn has generated outputCount tokens, and maxTokens more may follow.
+func NewSamplingOptions(parameters engine.Parameters, outputCount, maxTokens int) Object {
 	one := new(1.0)
 	options := Object{
 		"temperature": cmp.Or(parameters.Temperature, one), "top_p": cmp.Or(parameters.TopP, one), "top_k": cmp.Or(parameters.TopK, -1),
 		"min_p": parameters.MinP, "repetition_penalty": cmp.Or(parameters.RepetitionPenalty, one),
 		"frequency_penalty": parameters.FrequencyPenalty, "presence_penalty": parameters.PresencePenalty, "max_tokens": maxTokens,
+		"min_tokens": min(max(parameters.MinTokens-outputCount, 0), maxTokens), "ignore_eos": parameters.IgnoresEOS,
+	}
+	if len(parameters.StopTokens) > 0 {
+		options["stop_token_ids"] = parameters.StopTokens
+	}
+	if len(parameters.LogitBias) > 0 {
+		options["logit_bias"] = parameters.LogitBias
 	}
 	if parameters.TopP != nil && *parameters.TopP == 0 { // It keeps only the likeliest token. The servers require a positive value.
 		options["top_p"], options["top_k"] = 1, 1

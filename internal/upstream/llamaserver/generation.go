@@ -1,6 +1,7 @@
 package llamaserver
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -43,8 +44,11 @@ type completionRequest struct {
 	RepetitionPenalty float64  `json:"repeat_penalty"`
 	FrequencyPenalty  float64  `json:"frequency_penalty"`
 	PresencePenalty   float64  `json:"presence_penalty"`
-	IsStreamed        bool     `json:"stream"`
-	ReportsProgress   bool     `json:"return_progress"`
+	// Biases has pairs of a token and its bias. Those of one token add up.
+	Biases          [][2]any `json:"logit_bias,omitempty"`
+	TopLogprobCount int      `json:"n_probs,omitzero"`
+	IsStreamed      bool     `json:"stream"`
+	ReportsProgress bool     `json:"return_progress"`
 	// UsesCache is nil for the server's own setting.
 	UsesCache *bool `json:"cache_prompt,omitempty"`
 	// FinalFields keeps the whole prompt out of the last event.
@@ -53,11 +57,12 @@ type completionRequest struct {
 
 // completionEvent is an event of /completion.
 type completionEvent struct {
-	Content        string    `json:"content"`
-	Tokens         []uint32  `json:"tokens"`
-	GeneratedCount int       `json:"tokens_predicted"`
-	Progress       *progress `json:"prompt_progress"`
-	StopType       string    `json:"stop_type"`
+	Content        string          `json:"content"`
+	Tokens         []uint32        `json:"tokens"`
+	GeneratedCount int             `json:"tokens_predicted"`
+	Progress       *progress       `json:"prompt_progress"`
+	StopType       string          `json:"stop_type"`
+	Logprobs       []tokenLogprobs `json:"completion_probabilities"`
 }
 
 // progress describes the prefill of a prompt.
@@ -69,8 +74,11 @@ type progress struct {
 // generation is the state of one Generate.
 type generation struct {
 	*model
-	turn *turn.Turn
-	emit func(upstream.Chunk)
+	turn    *turn.Turn
+	emit    func(upstream.Chunk)
+	request *upstream.Request
+	// isEarly reports that the current stream has started before the turn had its minimum of tokens.
+	isEarly bool
 	// tokens is the context, and remainingCount more may follow.
 	tokens         []uint32
 	remainingCount int
@@ -80,6 +88,8 @@ type generation struct {
 	isRepeated bool
 	// pending ends with a control token, which may have ended the turn. Only the next event tells.
 	pending []uint32
+	// pendingLogprobs has an element for each of pending if the server has sent those.
+	pendingLogprobs [][]engine.Logprob
 }
 
 func getFactor(value *float64) float64 {
@@ -90,7 +100,7 @@ func getFactor(value *float64) float64 {
 }
 
 func (d *driver) Generate(ctx context.Context, request *upstream.Request, emit func(upstream.Chunk)) (err error) {
-	g := &generation{model: d.model.Load(), emit: emit, tokens: slices.Clip(request.Tokens), remainingCount: request.MaxTokens}
+	g := &generation{model: d.model.Load(), emit: emit, request: request, tokens: slices.Clip(request.Tokens), remainingCount: request.MaxTokens}
 	turns, parameters := g.turns, request.Parameters
 	if request.IsRaw {
 		turns = turns.WithoutReasoning()
@@ -107,6 +117,9 @@ func (d *driver) Generate(ctx context.Context, request *upstream.Request, emit f
 		RepetitionPenalty: getFactor(parameters.RepetitionPenalty), FrequencyPenalty: parameters.FrequencyPenalty, PresencePenalty: parameters.PresencePenalty,
 		MaxTokens: g.remainingCount, Parser: emptyParser, IsStreamed: true, ReportsProgress: true, FinalFields: []string{"stop_type", "tokens_predicted"},
 	}
+	if parameters.Logprobs != nil {
+		body.TopLogprobCount = max(*parameters.Logprobs, 1)
+	}
 	hasOverflowSlot, isPromptCached := false, false
 	defer func() {
 		if hasOverflowSlot {
@@ -114,7 +127,9 @@ func (d *driver) Generate(ctx context.Context, request *upstream.Request, emit f
 		}
 	}()
 	for futileCount := 0; futileCount < maxFutileCount; futileCount++ {
-		body.Prompt, g.generatedCount, g.pending = g.tokens, 0, nil
+		body.Prompt, g.generatedCount, g.pending, g.pendingLogprobs = g.tokens, 0, nil, nil
+		g.isEarly = g.lacksMinTokens()
+		body.Biases = g.listBiases()
 		if body.UsesCache = nil; !request.MayShareCache && !isPromptCached {
 			body.UsesCache = new(false)
 		}
@@ -122,7 +137,13 @@ func (d *driver) Generate(ctx context.Context, request *upstream.Request, emit f
 			return err
 		}
 		err = upstream.PostStream(ctx, d.client, "/completion", &body, func(event *completionEvent) error { return g.handleEvent(ctx, event) })
-		if !errors.Is(err, errRestart) && !isOverflow(err) || g.isComplete() {
+		if unscored, isUnscored := errors.AsType[*unscoredError](err); isUnscored {
+			err = cmp.Or(g.scorePending(ctx, d.client, unscored.isEnd), errRestart)
+		}
+		if g.isComplete() {
+			return nil
+		}
+		if !errors.Is(err, errRestart) && !isOverflow(err) {
 			return err
 		}
 		isPromptCached = !isOverflow(err) // The turn's own last request has computed it, so a hit reveals nothing.
@@ -185,14 +206,18 @@ func (g *generation) handleEvent(ctx context.Context, event *completionEvent) er
 	if err := g.releasePending(ctx, false); err != nil {
 		return err
 	}
-	if event.StopType != "" || g.isComplete() {
-		return errRestart // The limit has fallen inside a character, or recoverTokens has changed the count.
+	if event.StopType != "" || g.isComplete() || g.isEarly != g.lacksMinTokens() {
+		return errRestart // The limit has fallen inside a character, recoverTokens has changed the count, or the biases change.
 	}
 	if len(event.Tokens) != 1 || !g.vocabulary.ContainsAll(event.Tokens) {
 		return fmt.Errorf("an event of /completion has the tokens %v, expected one of the vocabulary", event.Tokens)
 	}
 	g.pending = g.speller.recoverTokens(event.Content, event.GeneratedCount-g.generatedCount, event.Tokens[0])
-	g.generatedCount = event.GeneratedCount
+	g.generatedCount, g.pendingLogprobs = event.GeneratedCount, g.convertEventLogprobs(event)
+	if index := slices.IndexFunc(g.pending, g.isStopToken); index >= 0 {
+		g.pending = g.pending[:index+1]
+		return g.releasePending(ctx, true)
+	}
 	if token := g.vocabulary.Tokens[event.Tokens[0]]; token.IsControl || token.IsEnd {
 		return nil
 	}
@@ -202,8 +227,13 @@ func (g *generation) handleEvent(ctx context.Context, event *completionEvent) er
 // releasePending emits the pending tokens as one chunk. With isEnd, the last of them ends the turn.
 func (g *generation) releasePending(ctx context.Context, isEnd bool) error {
 	tokens := g.pending[:min(len(g.pending), g.remainingCount)]
-	isEnd, g.pending = isEnd && len(tokens) == len(g.pending), nil
-	if len(tokens) == 0 {
+	isEnd = isEnd && len(tokens) == len(g.pending)
+	if g.request.Parameters.Logprobs != nil && len(g.pendingLogprobs) < len(tokens) {
+		g.pending = tokens
+		return &unscoredError{isEnd: isEnd}
+	}
+	chunk := upstream.Chunk{Logprobs: g.pendingLogprobs}
+	if g.pending, g.pendingLogprobs = nil, nil; len(tokens) == 0 {
 		return nil
 	}
 	events, err := g.turn.AddTokens(ctx, tokens, isEnd)
@@ -213,7 +243,6 @@ func (g *generation) releasePending(ctx context.Context, isEnd bool) error {
 	if len(events) == 0 {
 		return errRestart // The server's grammar also admits control tokens, and some invalid UTF-8.
 	}
-	var chunk upstream.Chunk
 	for _, event := range events {
 		chunk.Append(upstream.Chunk{Tokens: []uint32{event.Token}, Text: event.Text, Deltas: event.Deltas, Finish: event.Finish})
 	}

@@ -55,6 +55,8 @@ func (d *driver) Describe(ctx context.Context, models []upstream.Model) (descrip
 	description = upstream.Description{
 		Vocabulary: fmt.Sprint(s.renderer.Vocabulary, s.ReasoningParser, s.ToolParser, s.format), MaxContextTokens: s.MaxInputTokens,
 		LimitedOptions: []string{"frequency_penalty.failover", "presence_penalty.failover", "repetition_penalty.failover"},
+		// The server's log probabilities follow the temperature and the penalties, and its streams have no IDs for them.
+		Features: engine.AllFeatures &^ engine.FeatureLogprobs,
 	}
 	if !s.IsDeterministic {
 		description.LimitedOptions = append(description.LimitedOptions, "seed")
@@ -70,10 +72,32 @@ func (d *driver) CheckHealth(ctx context.Context) error { return d.client.GetJSO
 
 func (d *driver) Render(ctx context.Context, input engine.Input) ([]uint32, error) {
 	s := d.server.Load()
-	if s.ToolParser == "" && len(chat.ListCallableTools(input.Parameters)) > 0 {
-		return nil, fmt.Errorf("%w: tools need a server that is started with --tool-call-parser", engine.ErrInvalidInput)
+	if err := s.checkParameters(input.Parameters); err != nil {
+		return nil, err
 	}
 	return s.renderer.Render(ctx, input)
+}
+
+// needsGrammar reports whether a grammar constrains the answer.
+func (s *server) needsGrammar(parameters engine.Parameters) bool {
+	tools := chat.ListCallableTools(parameters)
+	return len(parameters.Schema) > 0 || len(tools) > 0 && (parameters.ToolChoice == engine.ToolChoiceRequired ||
+		s.format.callStart == "" || slices.ContainsFunc(tools, func(tool engine.Tool) bool { return tool.Strict }))
+}
+
+func (s *server) checkParameters(parameters engine.Parameters) error {
+	// The server applies these to stop tokens too, of which one ends the reasoning before a grammar.
+	lengthOptions := (parameters.GetFeatures() & (engine.FeatureMinTokens | engine.FeatureIgnoreEOS)).ListNames()
+	switch {
+	case s.ToolParser == "" && len(chat.ListCallableTools(parameters)) > 0:
+		return fmt.Errorf("%w: tools need a server that is started with --tool-call-parser", engine.ErrInvalidInput)
+	case parameters.IgnoresEOS && len(parameters.StopTokens) > 0:
+		return fmt.Errorf("%w: SGLang cannot combine ignore_eos with stop_token_ids", engine.ErrInvalidInput)
+	case len(lengthOptions) > 0 && s.needsGrammar(parameters):
+		return fmt.Errorf("%w: SGLang cannot combine %s with a response format, or a strict or required tool call", engine.ErrInvalidInput, lengthOptions[0])
+	default:
+		return nil
+	}
 }
 
 func (d *driver) TokenizeChat(ctx context.Context, request chat.Object) ([]uint32, error) {

@@ -54,8 +54,7 @@ func (t *turn) generate(ctx context.Context) error {
 		if t.server.ReasoningParser != "" && !format.hasReasoningTags {
 			return t.completeChat(ctx)
 		}
-		t.isConstrained = len(parameters.Schema) > 0 || len(t.tools) > 0 && (parameters.ToolChoice == engine.ToolChoiceRequired ||
-			format.callStart == "" || slices.ContainsFunc(t.tools, func(tool engine.Tool) bool { return tool.Strict }))
+		t.isConstrained = t.server.needsGrammar(parameters)
 		t.splitter.phase, t.skipsControlTokens = format.findInitialPhase(t.tokens[:t.request.OutputStart]), len(t.tools) == 0 && !format.hasReasoningTags
 		if len(t.tools) > 0 {
 			t.splitter.callStart = format.callStart
@@ -98,7 +97,7 @@ func (t *turn) restoreSplitter(ctx context.Context) error {
 
 func (t *turn) createBody() chat.Object {
 	request := t.request
-	body := chat.NewSamplingOptions(request.Parameters, request.MaxTokens-(len(t.tokens)-len(request.Tokens)))
+	body := chat.NewSamplingOptions(request.Parameters, len(t.tokens)-request.OutputStart, request.MaxTokens-(len(t.tokens)-len(request.Tokens)))
 	body["model"], body["stream"], body["cache_salt"] = t.server.model, true, request.CacheScope
 	body["return_cached_tokens_details"] = true
 	if request.Model != t.server.model {
@@ -140,7 +139,7 @@ func (t *turn) completeText(ctx context.Context) error {
 		body["json_schema"] = string(t.request.Parameters.Schema)
 	}
 	if t.isConstrained {
-		body["stop_token_ids"] = []uint32{t.server.format.endToken}
+		body["stop_token_ids"] = append([]uint32{t.server.format.endToken}, t.request.Parameters.StopTokens...)
 	}
 	// An event's token IDs can be ahead of its text and its finish_reason, but its count of tokens is not.
 	body["stream_options"] = chat.Object{"continuous_usage_stats": true}

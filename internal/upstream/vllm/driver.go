@@ -36,6 +36,7 @@ const (
 type driver struct {
 	client   *upstream.Client
 	renderer atomic.Pointer[chat.Renderer]
+	speller  atomic.Pointer[speller]
 	plans    *lru.Cache[[sha256.Size]byte, *plan]
 	// validToken and all lower IDs are in the vocabulary.
 	validToken atomic.Uint32
@@ -57,11 +58,16 @@ func (d *driver) Describe(ctx context.Context, models []upstream.Model) (upstrea
 	if err != nil {
 		return upstream.Description{}, err
 	}
+	speller, err := newSpeller(ctx, d.client, renderer, models[0].ID)
+	if err != nil {
+		return upstream.Description{}, err
+	}
 	d.renderer.Store(renderer)
+	d.speller.Store(speller)
 	d.plans.Purge()
 	description := upstream.Description{
 		Vocabulary: renderer.Vocabulary, MaxContextTokens: models[0].MaxModelLength,
-		LimitedOptions: []string{"frequency_penalty.failover", "presence_penalty.failover"},
+		LimitedOptions: []string{"frequency_penalty.failover", "presence_penalty.failover"}, Features: engine.AllFeatures,
 	}
 	for _, model := range models {
 		description.Models = append(description.Models, model.ID)
@@ -86,16 +92,31 @@ func (d *driver) TokenizeChat(ctx context.Context, request chat.Object) ([]uint3
 }
 
 func (d *driver) DecodeTokens(ctx context.Context, model string, tokens []uint32, skipsControlTokens bool) (string, error) {
-	var response chat.Event
-	err := d.client.PostJSON(ctx, textDerenderPath, chat.Object{
-		"model": model, "generate_responses": []chat.Object{newTokenChunk(tokens, "length")},
-		"completion_request": chat.Object{"prompt": ".", "skip_special_tokens": skipsControlTokens, "spaces_between_special_tokens": false},
-	}, &response)
+	texts, err := decodeSequences(ctx, d.client, model, skipsControlTokens, tokens)
 	if err != nil {
 		return "", err
 	}
-	chunk, _, err := response.ConvertChoice()
-	return string(chunk.Text), err
+	return texts[0], nil
+}
+
+// decodeSequences returns the text of each of sequences.
+func decodeSequences(ctx context.Context, client *upstream.Client, model string, skipsControlTokens bool, sequences ...[]uint32) (texts []string, err error) {
+	var chunks []chat.Object
+	for _, tokens := range sequences {
+		chunks = append(chunks, newTokenChunk(tokens, "length"))
+	}
+	var response chat.Event
+	err = client.PostJSON(ctx, textDerenderPath, chat.Object{
+		"model": model, "generate_responses": chunks,
+		"completion_request": chat.Object{"prompt": ".", "skip_special_tokens": skipsControlTokens, "spaces_between_special_tokens": false},
+	}, &response)
+	if err == nil && len(response.Choices) != len(sequences) {
+		err = fmt.Errorf("%s returned %d texts, expected %d", textDerenderPath, len(response.Choices), len(sequences))
+	}
+	for _, choice := range response.Choices {
+		texts = append(texts, choice.Text)
+	}
+	return texts, err
 }
 
 // CheckToken generates after token, because only that endpoint checks IDs.
@@ -114,7 +135,7 @@ func (d *driver) CheckToken(ctx context.Context, model string, token uint32) err
 // plan is the part of a rendered request that does not depend on its messages or sampling options.
 type plan struct {
 	SamplingOptions       map[string]jsontext.Value `json:"sampling_params"`
-	ParseContext          jsontext.Value            `json:"parse_context"`
+	ParseContext          map[string]jsontext.Value `json:"parse_context"`
 	ReasoningParserKwargs jsontext.Value            `json:"reasoning_parser_kwargs"`
 	// IsReasoningEnded reports that a grammar applies from the first token. Otherwise the server looks for the end of reasoning.
 	IsReasoningEnded bool `json:"reasoning_ended"`
@@ -153,12 +174,21 @@ func newRawPlan(parameters engine.Parameters) (*plan, error) {
 	return &plan{SamplingOptions: map[string]jsontext.Value{"structured_outputs": outputs}, IsReasoningEnded: true, grammar: grammarAll}, err
 }
 
+// lacksText reports whether the stream has only tokens. With raw text, it would lack the IDs of the likeliest ones.
+func lacksText(request *upstream.Request) bool {
+	return request.IsRaw && request.Parameters.Logprobs != nil
+}
+
 func (p *plan) createBody(request *upstream.Request) chat.Object {
 	options := chat.Object{}
 	for name, value := range p.SamplingOptions {
 		options[name] = value
 	}
-	maps.Copy(options, chat.NewSamplingOptions(request.Parameters, request.MaxTokens))
+	maps.Copy(options, chat.NewSamplingOptions(request.Parameters, len(request.Tokens)-request.OutputStart, request.MaxTokens))
+	var formatStopTokens []uint32
+	if json.Unmarshal(p.SamplingOptions["stop_token_ids"], &formatStopTokens) == nil {
+		options["stop_token_ids"] = append(formatStopTokens, request.Parameters.StopTokens...)
+	}
 	options["seed"] = request.Seed
 	body := chat.Object{
 		"model": request.Model, "token_ids": request.Tokens, "sampling_params": options, "stream": true, "stream_options": chat.Object{"include_usage": true},
@@ -166,6 +196,16 @@ func (p *plan) createBody(request *upstream.Request) chat.Object {
 	}
 	if request.IsRaw {
 		body["output_mode"] = "text"
+	}
+	if count := request.Parameters.Logprobs; count != nil {
+		// The server counts the generated token among the likeliest, even if it is not.
+		options["logprobs"] = min(*count+1, engine.MaxTopLogprobs)
+		parseContext := map[string]jsontext.Value{"return_tokens_as_token_ids": jsontext.Value("true")}
+		maps.Copy(parseContext, p.ParseContext)
+		body["parse_context"] = parseContext
+	}
+	if lacksText(request) {
+		body["output_mode"] = "tokens"
 	}
 	if p.IsReasoningEnded {
 		body["reasoning_ended"] = true
@@ -194,7 +234,7 @@ func (d *driver) Generate(ctx context.Context, request *upstream.Request, emit f
 	}
 	gate := &gate{emit: emit, grammar: plan.grammar, hasToolCall: len(request.State) > 0}
 	var replay *replay
-	if len(request.Tokens) > request.OutputStart {
+	if len(request.Tokens) > request.OutputStart || lacksText(request) {
 		replay = newReplay(d.client, request, plan, gate)
 	}
 	return upstream.PostStream(ctx, d.client, generatePath, plan.createBody(request), func(event *generateEvent) error {
@@ -202,6 +242,9 @@ func (d *driver) Generate(ctx context.Context, request *upstream.Request, emit f
 			emit(upstream.Chunk{PrefilledTokens: len(request.Tokens) - event.Usage.Details.CachedTokens})
 		}
 		chunk, isLast, err := event.ConvertChoice()
+		if count := request.Parameters.Logprobs; count != nil && len(chunk.Tokens) > 0 {
+			chunk.Logprobs, err = d.speller.Load().convertLogprobs(ctx, &event.Choices[0], *count)
+		}
 		switch {
 		case err != nil || len(event.Choices) == 0:
 			return err

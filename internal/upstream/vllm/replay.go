@@ -26,7 +26,7 @@ const (
 //
 // The stream's own parsers have seen the earlier output only as a part of the prompt. They are wrong inside a
 // character, a tag or a tool call, and may strip whitespace. Once both give the same text or reasoning
-// for the same tokens, the stream's parsers have caught up.
+// for the same tokens, the stream's parsers have caught up. A stream without text never does.
 type replay struct {
 	client  *upstream.Client
 	request *upstream.Request
@@ -45,7 +45,11 @@ func newReplay(client *upstream.Client, request *upstream.Request, plan *plan, g
 }
 
 func newTokenChunk(tokens []uint32, finishReason any) chat.Object {
-	return chat.Object{"choices": []chat.Object{{"index": 0, "token_ids": tokens, "finish_reason": finishReason}}}
+	choice := chat.Object{"index": 0, "token_ids": tokens, "finish_reason": finishReason}
+	if finishReason == "stop" && len(tokens) > 0 { // The server omits that token's text.
+		choice["stop_reason"] = tokens[len(tokens)-1]
+	}
+	return chat.Object{"choices": []chat.Object{choice}}
 }
 
 // derenderTokens returns the output of tokens, and advances the state.
@@ -100,6 +104,7 @@ func (r *replay) addChunk(ctx context.Context, chunk upstream.Chunk, isLast bool
 	if err != nil {
 		return err
 	}
+	replayed.Logprobs = streamed.Logprobs
 	r.nextAt = time.Now().Add(replayPauseFactor * time.Since(startedAt))
 
 	r.isComplete = !isLast && !r.gate.hasToolCall && !chat.HasToolCall(replayed) && hasEqualOutput(streamed, replayed)
