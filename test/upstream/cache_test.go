@@ -44,7 +44,8 @@ func TestLlamaServerSeparatesCacheScopes(t *testing.T) {
 		c.sendCachedPrompt(fmt.Sprint(index))
 		prefilledCounts[index] = fetchMetric(t, servers[0].getURL(), "llamacpp:prompt_tokens_total")
 	}
-	if first, second := prefilledCounts[0], prefilledCounts[1]-prefilledCounts[0]; second < first {
+	// Each restart of a stream, as after invalid UTF-8, adds a token.
+	if first, second := prefilledCounts[0], prefilledCounts[1]-prefilledCounts[0]; second < first-20 {
 		t.Errorf("the second scope has prefilled %v of %v tokens", second, first)
 	}
 	waitUntil(t, "a repeated prompt without a scope has cached tokens", func() bool { return c.sendCachedPrompt("") > 0 })
