@@ -80,7 +80,7 @@ func (s *sequence) restoreAt(outputCount, blockCount int) *sequence {
 		restored.schedule.Positions = append(restored.schedule.Positions, saved.position)
 	}
 	restored.start.OutputStart = s.start.OutputStart
-	restored.start.Parameters = s.start.Parameters
+	restored.start.Parameters, restored.start.Images = s.start.Parameters, s.start.Images
 	restored.outputs = slices.Clone(s.outputs[:outputCount])
 	if outputCount > 0 {
 		restored.start.State = s.outputs[outputCount-1].state

@@ -72,7 +72,7 @@ func (s *suite) runAllChecks(d *driver) error {
 	var err error
 	for _, check := range []func(*driver) error{
 		s.checkFailures, s.checkRawPrompts, s.checkRestores, s.checkSnapshotIsImported, s.checkRebuilds, s.checkPrefixReuse, s.checkBatches, s.checkParameters,
-		s.checkFeatures,
+		s.checkFeatures, s.checkImages,
 	} {
 		if err == nil {
 			err = check(d)

@@ -88,6 +88,7 @@ func (e *Engine) Info() engine.Info {
 	return engine.Info{
 		Models:         slices.Clone(models),
 		EndlessModels:  []string{Model, RandomModel},
+		VisionModels:   []string{AgentModel},
 		Fingerprint:    e.config.formatFingerprint(),
 		BlockSize:      e.config.BlockSize,
 		TokensPerBlock: TokensPerBlock,

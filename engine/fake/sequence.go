@@ -198,6 +198,9 @@ func (s *Sequence) planOutput() error {
 	if err != nil {
 		return err
 	}
+	if err := checkImages(s.unplanned.Tokens[:s.unplanned.OutputStart], s.unplanned.Images); err != nil {
+		return err
+	}
 	output := s.unplanned.Tokens[s.unplanned.OutputStart:]
 	preview := *s
 	firstToken := preview.sampleToken()

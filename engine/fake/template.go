@@ -56,6 +56,7 @@ func RenderInput(input engine.Input) ([]uint32, error) {
 		}
 	}
 	for _, message := range input.Messages {
+		p.appendImages(message.Images)
 		p.appendMessage(message)
 	}
 	p.appendMarker(string(engine.RoleAssistant))
@@ -143,11 +144,15 @@ func (p *prompt) appendMessage(message engine.Message) {
 // appendGeneratedTokens reproduces the context of the turn that generated tokens.
 func (p *prompt) appendGeneratedTokens(tokens []uint32) {
 	p.appendMarker(string(engine.RoleAssistant))
-	for len(p.text)%tokenSize != 0 {
-		p.text = append(p.text, 0)
-	}
+	p.alignToToken()
 	for _, token := range tokens {
 		p.text = binary.LittleEndian.AppendUint32(p.text, token)
+	}
+}
+
+func (p *prompt) alignToToken() {
+	for len(p.text)%tokenSize != 0 {
+		p.text = append(p.text, 0)
 	}
 }
 

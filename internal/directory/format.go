@@ -68,6 +68,7 @@ type memberFields struct {
 	RendersSuffix    bool            `json:"renders_suffix,omitempty"`
 	SupportsRaw      bool            `json:"supports_raw,omitempty"`
 	LimitedOptions   []string        `json:"limited_options,omitempty"`
+	VisionModels     []string        `json:"vision_models,omitempty"`
 	Features         engine.Features `json:"features,omitempty"`
 	AppliesCacheSalt bool            `json:"cache_salt,omitempty"`
 	MaxContextTokens int             `json:"max_context_tokens,omitempty"`

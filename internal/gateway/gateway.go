@@ -23,6 +23,7 @@ import (
 	"github.com/caldera-inference/tandem/internal/gateway/api"
 	"github.com/caldera-inference/tandem/internal/gateway/cellpool"
 	"github.com/caldera-inference/tandem/internal/gateway/httpstream"
+	"github.com/caldera-inference/tandem/internal/gateway/imagefile"
 	"github.com/caldera-inference/tandem/internal/gateway/queue"
 	"github.com/caldera-inference/tandem/internal/gateway/router"
 	"github.com/caldera-inference/tandem/internal/gateway/storesweep"
@@ -59,6 +60,8 @@ type Config struct {
 	// AllowedOrigins lists the web pages that may use the gateway, besides those from
 	// loopback. In each, * matches any text.
 	AllowedOrigins []string
+	// ImageHosts lists those from which the URLs of images are fetched.
+	ImageHosts imagefile.Hosts
 
 	// QueueTimeout is how long a turn may wait for capacity. QueueBytes limits the memory of the waiting requests, and is
 	// queue.DefaultMaxBytes if it is 0.
@@ -155,7 +158,7 @@ func New(config Config) (*Gateway, error) {
 	g.service = api.NewService(api.Config{
 		Store: config.Store, StoredUsage: storedUsage, IdleTimeout: config.IdleTimeout,
 		Cells: g.cells, Queue: g.queue, Streams: g.server, History: &g.history, Protection: config.Protection,
-		Keys: keys, Ledger: g.ledger, Logger: config.Logger, Registerer: config.Registerer,
+		Keys: keys, Ledger: g.ledger, Logger: config.Logger, Registerer: config.Registerer, ImageHosts: config.ImageHosts,
 	})
 	if config.Store != nil {
 		g.storeRunner = g.newStoreRunner(storedUsage)

@@ -123,7 +123,7 @@ func completeSessionConfig(config *nodeconfig.Config, info engine.Info) {
 	self.Fingerprint = wire.FormatFingerprint(info)
 	self.EndlessModels = info.EndlessModels
 	self.IsExact = info.IsExact
-	self.RendersSuffix, self.SupportsRaw = info.RendersSuffix, info.SupportsRaw
+	self.RendersSuffix, self.SupportsRaw, self.VisionModels = info.RendersSuffix, info.SupportsRaw, info.VisionModels
 	self.AppliesCacheSalt, self.LimitedOptions, self.Features = true, info.LimitedOptions, info.Features
 	self.MaxContextTokens, self.MemoryBytes = config.GetContextLimit(), config.MemoryBytes
 	self.Models, self.BytesPerToken = info.Models, (info.BlockSize-1)/max(info.TokensPerBlock, 1)+1

@@ -1,7 +1,9 @@
 package sdk
 
 import (
+	"bytes"
 	"fmt"
+	"io"
 	"net/http"
 	"net/http/httptest"
 	"net/http/httputil"
@@ -50,7 +52,8 @@ type faultSchedule struct {
 
 	mutex                           sync.Mutex
 	hasKilledNode, hasKilledGateway bool
-	hasOmittedImage, hasCompacted   bool
+	hasImage, hasOmittedImage       bool
+	hasCompacted                    bool
 	maxRequestSize                  int64
 }
 
@@ -76,6 +79,18 @@ func (s *faultSchedule) observeResponse(response *http.Response) error {
 	return nil
 }
 
+// observeRequests records whether a request to handler has a PNG file in base64.
+func (s *faultSchedule) observeRequests(handler http.Handler) http.HandlerFunc {
+	return func(writer http.ResponseWriter, request *http.Request) {
+		body, _ := io.ReadAll(request.Body) // The handler fails for a partial body.
+		s.mutex.Lock()
+		s.hasImage = s.hasImage || bytes.Contains(body, []byte("iVBORw0KGgo"))
+		s.mutex.Unlock()
+		request.Body = io.NopCloser(bytes.NewReader(body))
+		handler.ServeHTTP(writer, request)
+	}
+}
+
 // startFaultyCluster returns the URL of a cluster that requires apiKey, behind HAProxy and a faultSchedule.
 func startFaultyCluster(t *testing.T, steps *stepServer) (string, *faultSchedule) {
 	keysPath := filepath.Join(t.TempDir(), "keys")
@@ -91,7 +106,7 @@ func startFaultyCluster(t *testing.T, steps *stepServer) (string, *faultSchedule
 	schedule := &faultSchedule{cluster: cluster, steps: steps}
 	proxy := httputil.NewSingleHostReverseProxy(&url.URL{Scheme: "http", Host: address})
 	proxy.ModifyResponse = schedule.observeResponse
-	server := httptest.NewServer(refuseOtherHosts(t, proxy))
+	server := httptest.NewServer(refuseOtherHosts(t, schedule.observeRequests(proxy)))
 	t.Cleanup(server.Close)
 	return server.URL, schedule
 }
@@ -136,7 +151,8 @@ func TestCodingAgentsFinishLongRunThroughCrashes(t *testing.T) {
 			expectEqual(t, "tool call count", steps.callCount.Load(), stepCount)
 			expectEqual(t, "a node was killed", schedule.hasKilledNode, true)
 			expectEqual(t, "a gateway was killed", schedule.hasKilledGateway, true)
-			expectEqual(t, "an image was omitted", schedule.hasOmittedImage, true)
+			expectEqual(t, "an image was sent", schedule.hasImage, true)
+			expectEqual(t, "an image was omitted", schedule.hasOmittedImage, false)
 			expectEqual(t, "the history was compacted", schedule.hasCompacted, true)
 		})
 	}

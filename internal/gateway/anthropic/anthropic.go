@@ -20,7 +20,7 @@ func Register(mux *http.ServeMux, service *api.Service) {
 		"POST /v1/messages":              h.createMessage,
 		"POST /v1/messages/count_tokens": h.countTokens,
 	} {
-		mux.Handle(pattern, service.NewHandler(completion.TranslateErrors(handle), appendErrorBody))
+		mux.Handle(pattern, service.NewImageHandler(completion.TranslateErrors(handle), appendErrorBody))
 	}
 }
 

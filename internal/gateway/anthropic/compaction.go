@@ -120,7 +120,8 @@ func (f compactingFormat) FindSummary() (*completion.Output, *api.Error) {
 		return nil, nil
 	}
 	var saved savedSummary
-	if cbor.Unmarshal(reply.Turn.Source, &saved) != nil || saved.RequestHash != completion.HashRequest(request) {
+	// The files of the turn's images may follow.
+	if _, err := cbor.UnmarshalFirst(reply.Turn.Source, &saved); err != nil || saved.RequestHash != completion.HashRequest(request) {
 		return nil, completion.NewKeyConflictError(request)
 	}
 	return completion.NewSummaryOutput(string(saved.Text), saved.Done), nil

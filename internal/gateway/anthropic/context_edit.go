@@ -179,7 +179,7 @@ func (rule *toolUseRule) clearItems(items []completion.Item) ([]completion.Item,
 			remainingCount--
 		// A result that loads a tool holds the only copy of its definition.
 		case item.Kind == completion.KindToolResult && call != nil && item.Tools == nil:
-			item.Texts = []string{clearedResult}
+			item.Texts, item.Images = []string{clearedResult}, nil
 			if rule.clearsAllInputs || rule.inputTools[call.Name] {
 				call.Texts = []string{"{}"}
 			}

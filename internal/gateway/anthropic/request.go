@@ -70,6 +70,7 @@ func parseRequest(content []byte) (*messageRequest, *api.Error) {
 	}
 	messages := body.GetField("messages").Require()
 	r.readMessages(messages)
+	options.BindImages(r.items)
 	if messages.IsEmpty() || len(r.items) == 0 {
 		messages.RecordRefusal("must have at least one message")
 	}
@@ -78,7 +79,7 @@ func parseRequest(content []byte) (*messageRequest, *api.Error) {
 	r.readContextManagement(body.GetField("context_management"))
 	r.readCompaction(body.GetField("compaction"))
 	options.CheckUnreadOptions(body)
-	return r, body.GetError()
+	return r, cmp.Or(options.CheckBodySize(content), body.GetError())
 }
 
 // readEffort applies an effort only to a request that asks for reasoning.

@@ -24,11 +24,13 @@ const (
 	// MaxBodySize fits 4 MiB of text in which every byte is escaped as \u00XX. It
 	// applies before and after decompression.
 	MaxBodySize = 25 << 20
+	// MaxImageBodySize is the limit of a body that has no more than MaxBodySize besides its images in base64.
+	MaxImageBodySize = MaxBodySize + wire.MaxImagesSize/3*4
 	// MaxValueCount bounds the elements and fields of a body, and so the heap of any JSON decoder.
 	MaxValueCount = 1 << 18
 
 	// maxDiscardedSize bounds what is read of a body after its refusal.
-	maxDiscardedSize = 4 * MaxBodySize
+	maxDiscardedSize = 2 * MaxImageBodySize
 	// decodedValueSize is the memory that a body is charged for each JSON value.
 	decodedValueSize = 64
 	// unchargedBodySize is exempt from the charge, so that a tenant's large requests
@@ -84,9 +86,9 @@ func (c *bodyCharge) release() {
 	*c = bodyCharge{account: c.account}
 }
 
-// readAll reads and charges at most MaxBodySize bytes. failure completes the message
+// readAll reads and charges at most maxSize bytes. failure completes the message
 // "the request body" for an error of source.
-func (c *bodyCharge) readAll(source io.Reader, failure string) ([]byte, *Error) {
+func (c *bodyCharge) readAll(source io.Reader, maxSize int, failure string) ([]byte, *Error) {
 	var parts [][]byte
 	defer func() {
 		for _, part := range parts {
@@ -95,7 +97,7 @@ func (c *bodyCharge) readAll(source io.Reader, failure string) ([]byte, *Error) 
 	}()
 	var size int
 	var err error
-	for err == nil && size <= MaxBodySize {
+	for err == nil && size <= maxSize {
 		if size == len(parts)*len(readBuffer{}) {
 			parts = append(parts, readBuffers.Get().(*readBuffer)[:0])
 		}
@@ -109,8 +111,8 @@ func (c *bodyCharge) readAll(source io.Reader, failure string) ([]byte, *Error) 
 		}
 	}
 	switch {
-	case size > MaxBodySize:
-		return nil, NewError(CodeRequestTooLarge, "")
+	case size > maxSize:
+		return nil, newBodySizeError(maxSize)
 	case errors.Is(err, os.ErrDeadlineExceeded):
 		return nil, NewError(CodeRequestTimeout, "")
 	case err != io.EOF: //nolint:errorlint // A Reader ends with exactly this value.
@@ -120,7 +122,7 @@ func (c *bodyCharge) readAll(source io.Reader, failure string) ([]byte, *Error) 
 }
 
 // decompressBody reverses the Content-Encoding encoding.
-func decompressBody(content []byte, encoding string, charge *bodyCharge) ([]byte, *Error) {
+func decompressBody(content []byte, encoding string, maxSize int, charge *bodyCharge) ([]byte, *Error) {
 	var (
 		source = bytes.NewReader(content)
 		reader io.ReadCloser
@@ -145,7 +147,7 @@ func decompressBody(content []byte, encoding string, charge *bodyCharge) ([]byte
 		return nil, NewBodyError("%s: %v", failure, err)
 	}
 	defer reader.Close()
-	return charge.readAll(reader, failure)
+	return charge.readAll(reader, maxSize, failure)
 }
 
 func newZstdReader(source io.Reader) (io.ReadCloser, error) {
@@ -160,6 +162,21 @@ func newZstdReader(source io.Reader) (io.ReadCloser, error) {
 // the JSON text content. It also counts the punctuation in strings, which needs no parser.
 func estimateValueCount(content []byte) int {
 	return min(bytes.Count(content, []byte(","))+bytes.Count(content, []byte("["))+bytes.Count(content, []byte("{")), MaxValueCount)
+}
+
+func newBodySizeError(maxSize int) *Error {
+	if maxSize == MaxBodySize {
+		return NewError(CodeRequestTooLarge, "")
+	}
+	return NewError(CodeRequestTooLarge, fmt.Sprintf("the request body exceeds the limit of %d bytes, and of %d bytes more for images in base64", MaxBodySize, maxSize-MaxBodySize))
+}
+
+// CheckImageBodySize refuses a body of a NewImageHandler that has too much besides its imageSize bytes of images.
+func CheckImageBodySize(content []byte, imageSize int) *Error {
+	if len(content)-imageSize > MaxBodySize {
+		return newBodySizeError(MaxImageBodySize)
+	}
+	return nil
 }
 
 // NewBodyError returns a refusal whose message starts with "the request body".

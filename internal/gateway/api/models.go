@@ -17,8 +17,8 @@ type Model struct {
 	IsEndless bool
 	// IsExact reports that every node that serves the model has an exact engine.
 	IsExact bool
-	// RendersSuffix, SupportsRaw and AppliesCacheSalt are likewise true of every such node.
-	RendersSuffix, SupportsRaw, AppliesCacheSalt bool
+	// RendersSuffix, SupportsRaw, AppliesCacheSalt and HasVision are likewise true of every such node.
+	RendersSuffix, SupportsRaw, AppliesCacheSalt, HasVision bool
 	// Features and returnsTokens are what all those nodes have in common.
 	Features      engine.Features
 	returnsTokens bool
@@ -47,6 +47,7 @@ func collectModels(members []*wire.Member) *map[string]Model {
 				AppliesCacheSalt: member.AppliesCacheSalt && (previous.AppliesCacheSalt || !isKnown),
 				Features:         member.Features & previous.Features,
 				returnsTokens:    member.ReturnsTokens() && (previous.returnsTokens || !isKnown),
+				HasVision:        slices.Contains(member.VisionModels, name) && (previous.HasVision || !isKnown),
 				LimitedOptions:   slices.Compact(limitedOptions),
 				MaxContextTokens: min(cmp.Or(previous.MaxContextTokens, member.MaxContextTokens), cmp.Or(member.MaxContextTokens, math.MaxInt)),
 			}

@@ -63,11 +63,11 @@ func (r *Request) ReleaseContent() {
 }
 
 // decodeContent decompresses Content and charges its decoded values.
-func (r *Request) decodeContent() *Error {
+func (r *Request) decodeContent(maxSize int) *Error {
 	if len(r.Content) == 0 {
 		return nil
 	}
-	content, err := decompressBody(r.Content, strings.Join(r.Header.Values("Content-Encoding"), ", "), &r.charge)
+	content, err := decompressBody(r.Content, strings.Join(r.Header.Values("Content-Encoding"), ", "), maxSize, &r.charge)
 	if err != nil {
 		return err
 	}
@@ -86,8 +86,17 @@ type ErrorFormat func(err *Error, buffer []byte) []byte
 // tenant's CPU slots until it calls Service.Open or writes, so it must not wait for
 // anything else before, except Service.Call.
 func (s *Service) NewHandler(handle HandlerFunc, errorFormat ErrorFormat) http.Handler {
+	return s.newHandler(handle, errorFormat, MaxBodySize)
+}
+
+// NewImageHandler is NewHandler for a body that may have images. handle must call CheckImageBodySize.
+func (s *Service) NewImageHandler(handle HandlerFunc, errorFormat ErrorFormat) http.Handler {
+	return s.newHandler(handle, errorFormat, MaxImageBodySize)
+}
+
+func (s *Service) newHandler(handle HandlerFunc, errorFormat ErrorFormat, maxBodySize int) http.Handler {
 	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
-		err := s.serveRequest(writer, request, handle)
+		err := s.serveRequest(writer, request, handle, maxBodySize)
 		if err == nil {
 			return
 		}
@@ -132,7 +141,7 @@ func (s *Service) CountRefusal(request *http.Request, err *Error) {
 	}
 }
 
-func (s *Service) serveRequest(writer http.ResponseWriter, httpRequest *http.Request, handle HandlerFunc) *Error {
+func (s *Service) serveRequest(writer http.ResponseWriter, httpRequest *http.Request, handle HandlerFunc, maxBodySize int) *Error {
 	owner, refusal := s.authenticateRequest(httpRequest)
 	if refusal != nil {
 		return refusal
@@ -150,11 +159,11 @@ func (s *Service) serveRequest(writer http.ResponseWriter, httpRequest *http.Req
 	}
 	request.Request = httpRequest.WithContext(context.WithValue(httpRequest.Context(), requestKey{}, request))
 	defer request.ReleaseContent()
-	if request.ContentLength > MaxBodySize {
+	if request.ContentLength > int64(maxBodySize) {
 		writer.Header().Set("Connection", "close")
-		return NewError(CodeRequestTooLarge, "")
+		return newBodySizeError(maxBodySize)
 	}
-	request.Content, refusal = request.charge.readAll(request.Body, "could not be read")
+	request.Content, refusal = request.charge.readAll(request.Body, maxBodySize, "could not be read")
 	if refusal != nil {
 		writer.Header().Set("Connection", "close") // net/http would otherwise wait for the rest.
 		return refusal
@@ -164,7 +173,7 @@ func (s *Service) serveRequest(writer http.ResponseWriter, httpRequest *http.Req
 		return errDisconnected
 	}
 	defer request.slot.release()
-	if refusal := request.decodeContent(); refusal != nil {
+	if refusal := request.decodeContent(maxBodySize); refusal != nil {
 		return refusal
 	}
 	return handle(yieldingWriter{writer, &request.slot}, request)

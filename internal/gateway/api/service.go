@@ -20,6 +20,7 @@ import (
 
 	"github.com/caldera-inference/tandem/internal/gateway/cellpool"
 	"github.com/caldera-inference/tandem/internal/gateway/httpstream"
+	"github.com/caldera-inference/tandem/internal/gateway/imagefile"
 	"github.com/caldera-inference/tandem/internal/gateway/queue"
 	"github.com/caldera-inference/tandem/internal/gateway/storesweep"
 	"github.com/caldera-inference/tandem/internal/member/history"
@@ -54,6 +55,7 @@ type Config struct {
 	Registerer prometheus.Registerer
 	// Protection is that of the tenants that have none.
 	Protection wire.Protection
+	ImageHosts imagefile.Hosts
 }
 
 // Service performs the requests of HTTP handlers. It is safe for concurrent use.

@@ -21,6 +21,9 @@ type Conversation struct {
 
 // PlanTurn validates the turn that follows items, and returns it with its operation.
 func (c Conversation) PlanTurn(items []Item) (*Plan, wire.Request, *api.Error) {
+	if err := c.LoadImagesForModel(items); err != nil {
+		return nil, wire.Request{}, err
+	}
 	plan, err := c.Options.Validate(items, c.Service.GetModel(c.Options.Model))
 	if err != nil {
 		return nil, wire.Request{}, err

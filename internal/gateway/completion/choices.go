@@ -56,6 +56,7 @@ func ServeChoices(service *api.Service, writer http.ResponseWriter, request *api
 		return ServeEphemeralTurn(service, writer, request, operation, plan, format)
 	}
 	operation.Lifetime = wire.LifetimeEphemeral
+	operation.AttachImages() // Otherwise each choice would copy the files.
 	s := &choiceSet{service: service, request: request, operation: operation, plan: plan, format: format}
 	if err := s.openNextTurn(); err != nil {
 		return err

@@ -10,7 +10,6 @@ import (
 
 // mediaNames maps the types of content parts that no model can read to what they hold.
 var mediaNames = map[string]string{
-	"image": "An image", "image_url": "An image", "input_image": "An image", "computer_screenshot": "A screenshot",
 	"file": "A file", "input_file": "A file", "container_upload": "A file",
 	"audio": "A recording", "audio_url": "A recording", "input_audio": "A recording",
 	"video": "A video", "video_url": "A video", "input_video": "A video", "input_video_reference": "A video",
@@ -31,7 +30,7 @@ func (o *Options) ReadTexts(content jsonbody.Value) (texts []string) {
 	return texts
 }
 
-// ReadTextPart returns the text of a content part. For other media, see OmitMedia.
+// ReadTextPart returns the text of a content part. For other media, see ReadImage and OmitMedia.
 func (o *Options) ReadTextPart(part *jsonbody.Object) (text string) {
 	partType := part.GetField("type").Require()
 	switch partType.AliasString() {
@@ -39,6 +38,10 @@ func (o *Options) ReadTextPart(part *jsonbody.Object) (text string) {
 		text = part.GetField("text").Require().AliasString()
 	case "refusal":
 		text = part.GetField("refusal").Require().GetString()
+	case "image", "image_url", "input_image":
+		return o.ReadImage(part.Value, part, "An image")
+	case "computer_screenshot":
+		return o.ReadImage(part.Value, part, "A screenshot")
 	case "encrypted_content":
 		// Codex expects the server to encrypt the messages of its agents, and returns the model's own text here.
 		if text = part.GetField("encrypted_content").Require().AliasString(); strings.HasPrefix(text, ciphertextPrefix) {
@@ -75,18 +78,26 @@ func (i *Item) AddStatus(status string) {
 // back, so a refusal would fail all of its later requests.
 func (o *Options) AllowMedia() { o.allowsMedia = true }
 
-// OmitMedia is OmitContent after AllowMedia. Before, it also sets MediaRefusal to a refusal of typeField.
+// OmitMedia is OmitContent after AllowMedia. Before, it also makes CheckMedia refuse typeField.
 func (o *Options) OmitMedia(part, typeField jsonbody.Value, subject string) string {
-	if !o.allowsMedia && o.MediaRefusal == nil {
-		o.MediaRefusal = api.NewFieldError(typeField.GetPath(), "supports only text, got %s", typeField)
+	if !o.allowsMedia && o.mediaRefusal == nil {
+		o.mediaRefusal = newMediaRefusal(typeField)
 	}
 	return o.OmitContent(part, subject)
+}
+
+func newMediaRefusal(typeField jsonbody.Value) *api.Error {
+	return api.NewFieldError(typeField.GetPath(), "supports only text, got %s", typeField)
 }
 
 // OmitContent reports field to the client as ignored, and returns the note that tells the
 // model. subject is the start of a sentence, such as "An image".
 func (o *Options) OmitContent(field jsonbody.Value, subject string) string {
 	o.IgnoreField(field)
+	return formatOmissionNote(subject)
+}
+
+func formatOmissionNote(subject string) string {
 	return "[" + subject + " was omitted here, because this model cannot read it.]\n"
 }
 

@@ -49,6 +49,8 @@ type Item struct {
 	ToolChanges []ToolChange `cbor:"440,keyasint,omitempty"`
 	// Update is set only in an instruction, which outlasts a summary.
 	Update *Update `cbor:"441,keyasint,omitempty"`
+	// Images is in the order of Texts. All copies of the item share its elements.
+	Images []*Image `cbor:"750,keyasint,omitempty"`
 }
 
 // NewTextItem returns a message with one content part.

@@ -54,12 +54,12 @@ type Options struct {
 	SummaryPrompt string
 	// BuiltInTools holds the tools that the API defines and its clients run, by their types.
 	BuiltInTools map[ToolType]engine.Tool
-	// MediaRefusal refuses the media before the request's first tool result. It must be cleared if the
-	// stored history has a result; see AllowMedia.
-	MediaRefusal *api.Error
 
 	tools       toolSet
 	allowsMedia bool
+	// mediaRefusal is for the first media other than images; see CheckMedia.
+	mediaRefusal *api.Error
+	images       []*imagePart
 	// ignoredPaths holds the values of IgnoredOptionsHeader.
 	ignoredPaths []string
 	// samplingPaths names the sampling options that differ from their default.

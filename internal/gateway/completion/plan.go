@@ -23,17 +23,20 @@ type Plan struct {
 	// isVerbatim keeps the client's order of roles and results, and joins text parts without a separator.
 	// The outputs of the endless test models are fixed, and their template renders any conversation.
 	isVerbatim bool
+	hasVision  bool
 }
 
 // Validate makes every check that depends on more than one field, and does not modify o. items is the
 // conversation with its stored history, without what a summary replaces, or nil for a plain text.
 // model is the zero value if it is unknown.
 func (o *Options) Validate(items []Item, model api.Model) (*Plan, *api.Error) {
-	if o.MediaRefusal != nil {
-		return nil, o.MediaRefusal
+	if err := o.CheckMedia(model.HasVision); err != nil {
+		return nil, err
 	}
-	p := &Plan{Options: *o, items: items, isVerbatim: model.IsEndless}
+	p := &Plan{Options: *o, items: items, isVerbatim: model.IsEndless, hasVision: model.HasVision}
 	p.ignoredPaths = slices.Clip(p.ignoredPaths)
+	p.IgnoreImages(items, model.HasVision)
+	p.images = nil // They keep the request's body in memory.
 	for index := range items {
 		p.applyUpdate(items[index].Update)
 	}
@@ -115,15 +118,21 @@ func (p *Plan) NewOperation() (wire.Request, *api.Error) {
 		}
 		items = slices.Concat([]Item{first}, items)
 	}
+	items, images := p.markImages(items)
 	messages := p.buildMessages(items)
 	if len(messages) == 0 {
 		return wire.Request{}, api.NewFieldError("input", "must have at least one message")
 	}
-	return p.newConversationOperation(messages)
+	if len(images) > 0 {
+		extractImages(messages)
+	}
+	operation, err := p.newConversationOperation(messages)
+	operation.Images = images
+	return operation, err
 }
 
 // NewSuffixOperation is NewOperation for the next turn of a session. The plan's items must start with the
-// output of the previous turn, which the operation omits. isValid is false if earlier items could change it.
+// output of the previous turn, which the operation omits, and have no image for the model. isValid is false if earlier items could change it.
 func (p *Plan) NewSuffixOperation() (operation wire.Request, isValid bool) {
 	callIDs := map[string]bool{}
 	for _, item := range p.items {

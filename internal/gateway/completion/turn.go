@@ -171,6 +171,8 @@ func openTurn(service *api.Service, request *api.Request, operation wire.Request
 	if err := CheckMetadataSize(operation.Metadata); err != nil {
 		return nil, err
 	}
+	inputHash := HashInput(&operation)
+	operation.AttachImages()
 	if err := CheckSize("the input, instructions and tools", len(operation.Source), wire.MaxSourceSize); err != nil {
 		return nil, err
 	}
@@ -189,7 +191,7 @@ func openTurn(service *api.Service, request *api.Request, operation wire.Request
 	turn := &Turn{
 		ID:      NewTurnID(request.Tenant, call.Reply),
 		Call:    call,
-		CallIDs: CallIDs{InputHash: HashInput(&operation), Seed: call.Reply.Turn.Seed},
+		CallIDs: CallIDs{InputHash: inputHash, Seed: call.Reply.Turn.Seed},
 
 		CreatedAt: cmp.Or(call.Reply.Turn.Trace.ArrivalTime, request.GetArrivalTime().Unix()),
 		service:   service, lifetime: operation.Lifetime, minTokens: operation.MinTokens, hasKey: idempotencyKey != "",
@@ -227,6 +229,7 @@ func renderInput(service *api.Service, request *api.Request, operation wire.Requ
 	if err := CheckSize("the messages", len(operation.Input), wire.MaxInputSize); err != nil {
 		return &wire.Reply{}, err
 	}
+	operation.AttachImages()
 	operation.Operation = wire.OperationCount
 	operation.Key, operation.KeyIsNew = request.Tenant.MakeKey(cryptorand.Text()), true
 	return service.Call(request.Context(), request.Tenant, operation)

@@ -42,6 +42,8 @@ type Cluster struct {
 	LacksRawSupport bool
 	// MissingFeatures are removed from the engine.Info.Features of those nodes.
 	MissingFeatures engine.Features
+	// LacksVision clears their engine.Info.VisionModels.
+	LacksVision bool
 	// PrefillRate is the fake.Config.PrefillRate of the nodes that start later.
 	PrefillRate float64
 
@@ -94,7 +96,7 @@ func (c *Cluster) StartNode(index int, tokenRate float64, options ...func(*nodec
 	instance, err := fake.New(fake.Config{BlockSize: BlockSize, PrefillRate: c.PrefillRate})
 	c.checkError(err)
 	member, err := node.New(node.Config{
-		Session: config, Engine: fingerprintEngine{poisonableEngine{instance, &c.FailedRenderCount, !c.LacksRawSupport, c.MissingFeatures}, config.Self.Fingerprint}, Directory: c.openDirectory(), Listener: listener,
+		Session: config, Engine: fingerprintEngine{poisonableEngine{instance, &c.FailedRenderCount, !c.LacksRawSupport, c.MissingFeatures, c.LacksVision}, config.Self.Fingerprint}, Directory: c.openDirectory(), Listener: listener,
 		Logger: c.newLogger(config.Self.Name), Registerer: prometheus.NewRegistry(), Store: c.store,
 	})
 	c.checkError(err)

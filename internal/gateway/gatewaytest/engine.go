@@ -34,12 +34,16 @@ type poisonableEngine struct {
 	failedRenderCount *atomic.Int64
 	supportsRaw       bool
 	missingFeatures   engine.Features
+	lacksVision       bool
 }
 
 func (e poisonableEngine) Info() engine.Info {
 	info := e.Engine.Info()
 	info.SupportsRaw = e.supportsRaw
 	info.Features &^= e.missingFeatures
+	if e.lacksVision {
+		info.VisionModels = nil
+	}
 	return info
 }
 

@@ -74,15 +74,15 @@ var agentInputs = map[string]struct {
 		fields: `"tools":[{"type":"tool_search_tool_regex_20251119"},{"name":"depth","defer_loading":true},` + findTool + `],"messages":[` + riverQuestion + `]`,
 	},
 	"attribution line": {path: "messages", cachedFields: formatAttributedFields("11111"), fields: formatAttributedFields("22222")},
-	"image from a tool in a message": {
+	"uploaded image from a tool in a message": {
 		path: "messages", expected: `"type":"text"`, ignoredOptions: "messages[2].content[0].content[0]",
 		fields: `"messages":[` + riverQuestion + `,` + findCall + `,
-			{"role":"user","content":[{"type":"tool_result","tool_use_id":"c1","content":[{"type":"image","source":{"type":"base64","data":"AA=="}}]}]}]`,
+			{"role":"user","content":[{"type":"tool_result","tool_use_id":"c1","content":[{"type":"image","source":{"type":"file","file_id":"f1"}}]}]}]`,
 	},
-	"image from a tool in a response": {
+	"remote image from a tool in a response": {
 		path: "responses", expected: `"output_text"`, ignoredOptions: "input[2].output[0]",
 		fields: `"input":[` + riverQuestion + `,{"type":"function_call","call_id":"c1","name":"view","arguments":"{}"},
-			{"type":"function_call_output","call_id":"c1","output":[{"type":"input_image","image_url":"data:image/png;base64,AA=="}]}]`,
+			{"type":"function_call_output","call_id":"c1","output":[{"type":"input_image","image_url":"http://127.0.0.1:1/a.png"}]}]`,
 	},
 	"custom tool in a chat": {
 		path: "chat/completions", fields: `"tools":[{"type":"custom","custom":{"name":"patch"}}],"messages":[` + riverQuestion + `]`,

@@ -114,6 +114,9 @@ func (r *responseRequest) readBuiltInResult(object *jsonbody.Object, call builtI
 	result, failure := object.GetField(cmp.Or(call.resultField, "output")), object.GetField("error")
 	status := object.GetField("status").GetString()
 	switch {
+	case call.hasImage && result.IsObject():
+		item.Texts = []string{r.options.ReadImage(object.Value, result.GetObject(), "An image")}
+		object.SkipUnreadFields()
 	case call.hasImage && !result.IsString():
 		item.Texts = []string{r.options.OmitContent(object.Value, "An image")}
 		object.SkipUnreadFields()

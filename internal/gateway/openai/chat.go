@@ -1,6 +1,7 @@
 package openai
 
 import (
+	"cmp"
 	"encoding/json"
 	"net/http"
 
@@ -32,7 +33,7 @@ func parseChatRequest(content []byte) (completionRequest, *api.Error) {
 	request := readCompletionOptions(body)
 	request.readConversation(body)
 	request.options.CheckUnreadOptions(body)
-	return request, body.GetError()
+	return request, cmp.Or(request.options.CheckBodySize(content), body.GetError())
 }
 
 // readConversation reads the fields that the chat template renders.
@@ -49,6 +50,7 @@ func (r *completionRequest) readConversation(body *jsonbody.Object) {
 	if len(items) == 0 {
 		messages.RecordRefusal("must have at least one message")
 	}
+	r.options.BindImages(items)
 	r.items = items
 }
 

@@ -200,6 +200,9 @@ func (h handlers) joinConversation(request *api.Request, r *responseRequest, tur
 			if err := h.resolveReferences(request, r); err != nil {
 				return nil, err
 			}
+			if err := h.newConversation(request, r).LoadImagesForModel(r.items); err != nil {
+				return nil, err
+			}
 			r.ownItems = r.items
 		}
 		c.Pending, c.ResponseIDs = append(c.Pending, pendingResponse{id, r.ownItems}), append(c.ResponseIDs, id)

@@ -19,7 +19,11 @@ func (h handlers) readItems(request *api.Request, field jsonbody.Value) ([]compl
 	for element := range field.ListElements("an array of items") {
 		r.readItem(element.GetObject())
 	}
-	if err := cmp.Or(field.GetError(), r.options.MediaRefusal); err != nil {
+	r.options.BindImages(r.items)
+	if err := cmp.Or(r.options.CheckBodySize(request.Content), field.GetError()); err != nil {
+		return nil, err
+	}
+	if err := cmp.Or(h.newConversation(request, r).LoadImages(r.items), r.options.CheckMedia(true)); err != nil {
 		return nil, err
 	}
 	return r.items, h.resolveReferences(request, r)

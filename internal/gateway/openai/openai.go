@@ -25,21 +25,25 @@ type handlers struct {
 func Register(mux *http.ServeMux, service *api.Service) {
 	h := handlers{service}
 	for pattern, handle := range map[string]api.HandlerFunc{
-		"POST /v1/chat/completions":                  h.createChatCompletion,
+		"POST /v1/chat/completions":         h.createChatCompletion,
+		"POST /v1/responses":                h.createResponse,
+		"POST /v1/responses/input_tokens":   h.countInputTokens,
+		"POST /v1/responses/compact":        h.compactConversation,
+		"POST /v1/conversations":            h.createConversation,
+		"POST /v1/conversations/{id}/items": h.addConversationItems,
+	} {
+		mux.Handle(pattern, service.NewImageHandler(completion.TranslateErrors(handle), appendErrorBody))
+	}
+	for pattern, handle := range map[string]api.HandlerFunc{
 		"POST /v1/completions":                       h.createTextCompletion,
 		"POST /v1/tokenize":                          h.tokenizeInput,
-		"POST /v1/responses":                         h.createResponse,
-		"POST /v1/responses/input_tokens":            h.countInputTokens,
-		"POST /v1/responses/compact":                 h.compactConversation,
 		"GET /v1/responses/{id}":                     h.getResponse,
 		"GET /v1/responses/{id}/input_items":         h.listInputItems,
 		"POST /v1/responses/{id}/cancel":             h.cancelResponse,
 		"DELETE /v1/responses/{id}":                  h.deleteResponse,
-		"POST /v1/conversations":                     h.createConversation,
 		"GET /v1/conversations/{id}":                 h.getConversation,
 		"POST /v1/conversations/{id}":                h.updateConversation,
 		"DELETE /v1/conversations/{id}":              h.deleteConversation,
-		"POST /v1/conversations/{id}/items":          h.addConversationItems,
 		"GET /v1/conversations/{id}/items":           h.listConversationItems,
 		"GET /v1/conversations/{id}/items/{item}":    h.getConversationItem,
 		"DELETE /v1/conversations/{id}/items/{item}": h.deleteConversationItem,

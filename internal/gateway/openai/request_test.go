@@ -148,9 +148,10 @@ func TestOmittedInputIsReportedToClientAndModel(t *testing.T) {
 		t.Errorf("parameters are %s, expected only the tool maps.b", operation.Parameters)
 	}
 	request, _ := parseResponseRequest(formatResponseRequest(fields))
+	_, _ = request.newOperation(api.Model{})
 	header := http.Header{}
-	request.options.ReportIgnored(header)
-	const expected = "tools[0], input[1].encrypted_content, input[2], input[4], input[5].content[0], input[6], text.verbosity, truncation, use_??cache"
+	request.plan.ReportIgnored(header)
+	const expected = "tools[0], input[1].encrypted_content, input[2], input[5].content[0], input[6], text.verbosity, truncation, use_??cache, input[4]"
 	if actual := header.Get(completion.IgnoredOptionsHeader); actual != expected {
 		t.Errorf("ignored options are %q, expected %q", actual, expected)
 	}

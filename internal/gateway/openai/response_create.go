@@ -37,12 +37,16 @@ func (h handlers) completeItems(request *api.Request, r *responseRequest) *api.E
 			return err
 		}
 		if slices.ContainsFunc(r.items[:len(r.items)-ownItemCount], func(item completion.Item) bool { return item.Kind == completion.KindToolResult }) {
-			r.options.MediaRefusal = nil
+			r.options.AllowEarlierMedia()
 		}
 	}
 	r.hasHistory = true
 	r.items = completion.RemoveSummarizedItems(r.items)
-	return nil
+	return h.newConversation(request, r).LoadImagesForModel(r.items)
+}
+
+func (h handlers) newConversation(request *api.Request, r *responseRequest) completion.Conversation {
+	return completion.Conversation{Service: h.service, Request: request, Options: r.options}
 }
 
 // listPromptItems returns the instructions and the items of r.
@@ -80,7 +84,7 @@ func (r *responseRequest) newOperation(model api.Model) (operation wire.Request,
 // of its source are those of the session's last turn, and precede r.items.
 func (r *responseRequest) attachSavedResponse(operation *wire.Request, sourceKeep int) {
 	metadata := &r.saved.metadata
-	metadata.OptionsHash = xxh3.HashSeed(operation.Parameters, r.saved.large.hashPrompt())
+	metadata.OptionsHash = xxh3.HashSeed(operation.Parameters, r.saved.large.hashPrompt()+uint64(len(operation.Images)))
 	if r.chainHash != 0 {
 		metadata.InputHash = r.chainHash ^ metadata.OptionsHash
 	} else {
@@ -176,7 +180,7 @@ func (h handlers) createResponse(writer http.ResponseWriter, request *api.Reques
 	if err := h.resolveItems(request, r); err != nil {
 		return err
 	}
-	conversation := completion.Conversation{Service: h.service, Request: request, Options: r.options}
+	conversation := h.newConversation(request, r)
 	needsSummary, err := h.needsSummary(conversation, r)
 	if err != nil {
 		return err

@@ -89,7 +89,7 @@ func (h handlers) appendToPrevious(header http.Header, request *api.Request, ori
 	}
 	model := h.service.GetModel(r.options.Model)
 	isSameSampler := model.Name == previous.metadata.Options.Model && r.options.Seed == previous.callIDs.Seed
-	if !model.RendersSuffix || !isSameSampler {
+	if !model.RendersSuffix || !isSameSampler || model.HasVision && r.options.HasImages() {
 		return nil, nil
 	}
 	if r.plan, err = r.options.Validate(r.items, model); err != nil {
@@ -187,7 +187,7 @@ func (h handlers) readReferableItems(ctx context.Context, owner tenant.Tenant, i
 
 // measureItem returns the size of an item's content.
 func measureItem(item completion.Item) int {
-	size := len(item.Name) + len(item.CallID) + len(item.ToolsJSON)
+	size := len(item.Name) + len(item.CallID) + len(item.ToolsJSON) + completion.CountImageBytes(item)
 	if item.Update != nil {
 		size += len(item.Update.JSON)
 	}

@@ -25,7 +25,7 @@ type responseItem struct {
 	// Arguments is a string, except in a call of the tool search.
 	Arguments any     `json:"arguments,omitempty"`
 	Input     *string `json:"input,omitempty"`
-	Output    *string `json:"output,omitempty"`
+	Output    any     `json:"output,omitempty"`
 
 	Execution        string          `json:"execution,omitempty"`
 	Tools            json.RawMessage `json:"tools,omitempty"`
@@ -41,6 +41,8 @@ type responseItem struct {
 type contentPart struct {
 	Type        string          `json:"type"`
 	Text        string          `json:"text"`
+	ImageURL    string          `json:"image_url,omitempty"`
+	Detail      string          `json:"detail,omitempty"`
 	Annotations []struct{}      `json:"annotations,omitzero"`
 	Logprobs    json.RawMessage `json:"logprobs,omitzero"`
 }
@@ -95,7 +97,7 @@ func (r *savedResponse) formatItem(item completion.Item, status string) response
 		if item.Role == engine.RoleAssistant {
 			partType = "output_text"
 		}
-		result.Content = newContentParts(partType, item.Texts)
+		result.Content = formatContent(partType, item)
 	case item.Kind == completion.KindReasoning:
 		result.Type = "reasoning"
 		if r.metadata.HasSummary {
@@ -111,7 +113,7 @@ func (r *savedResponse) formatItem(item completion.Item, status string) response
 		if item.IsCustom {
 			result.Type = "custom_tool_call_output"
 		}
-		result.Name, result.Output = item.Name, new(completion.JoinParts(item.Texts, "\n"))
+		result.Name, result.Output = item.Name, formatToolOutput(item)
 	}
 	return result
 }

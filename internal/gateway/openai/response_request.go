@@ -69,6 +69,7 @@ func parseResponseRequest(content []byte) (*responseRequest, *api.Error) {
 			r.readItem(element.GetObject())
 		}
 	}
+	r.options.BindImages(r.items)
 	r.options.ReadToolChoice(body)
 	readOutputOptions(body, r.options)
 	r.saved = readSavedOptions(body, r.options)
@@ -84,5 +85,5 @@ func parseResponseRequest(content []byte) (*responseRequest, *api.Error) {
 		multiAgent.RecordRefusal("is not supported: the server runs no subagents")
 	}
 	r.options.CheckUnreadOptions(body)
-	return r, cmp.Or(body.GetError(), r.saved.large.checkSize())
+	return r, cmp.Or(r.options.CheckBodySize(content), body.GetError(), r.saved.large.checkSize())
 }

@@ -38,6 +38,9 @@ func (h handlers) replayKeyedResponse(writer http.ResponseWriter, request *api.R
 	}
 	request.ReleaseContent()
 	writer.Header().Set(api.SessionIDHeader, stored.turn.SessionID)
+	if !h.service.GetModel(stored.metadata.Options.Model).HasVision {
+		r.options.IgnoreImages(r.items, false)
+	}
 	r.options.ReportIgnored(writer.Header())
 	return true, h.sendNewResponse(writer, request, stored.savedResponse, completion.NewRepeatedTurn(h.service, stored.turn, call), r.options.IsStreamed)
 }

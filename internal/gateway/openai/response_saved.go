@@ -43,7 +43,7 @@ type responseMetadata struct {
 	Tier wire.Tier `json:"tier,omitempty"`
 	// TopLogprobs is the number of alternatives of each token.
 	TopLogprobs int `json:"top_logprobs,omitempty"`
-	// OptionsHash covers the instructions, the tools and the engine's parameters.
+	// OptionsHash covers the instructions, the tools, the engine's parameters and the number of images.
 	OptionsHash uint64 `json:"options_hash"`
 	// RequestHash is the completion.HashRequest of a request with an idempotency key.
 	RequestHash uint64 `json:"request_hash,omitempty"`
@@ -136,7 +136,7 @@ var sourceDecoder, _ = cbor.DecOptions{MaxArrayElements: wire.MaxSourceSize}.Dec
 // what follows its common prefix with the previous turn's, so the options that are not part of
 // the prompt come last. With isSuffix, it omits what precedes the items.
 func encodeSource(options largeOptions, items []completion.Item, isSuffix bool) (source []byte, itemsEnd int) {
-	buffer := bytes.NewBuffer(make([]byte, 0, len(options.Tools)+completion.EstimateSize(items)))
+	buffer := bytes.NewBuffer(make([]byte, 0, len(options.Tools)+completion.EstimateSize(items)+completion.CountImageBytes(items...)))
 	appendRecord := func(record sourceRecord) {
 		_ = cbor.MarshalToBuffer(&record, buffer) // A sourceRecord cannot fail.
 	}

@@ -12,7 +12,7 @@ import (
 
 func TestImageAfterStoredToolResult(t *testing.T) {
 	t.Parallel()
-	client := testClient{t: t, url: gatewaytest.StartCluster(t, 3, 0).StartGateway(nil).URL}
+	client := testClient{t: t, url: startClusterWithoutVision(t).StartGateway(nil).URL}
 	const image = `"input":[{"role":"user","content":[{"type":"input_image","image_url":"data:image/png;base64,AA=="}]}],`
 	const call = `{"type":"function_call","call_id":"c1","name":"read","arguments":"{}"},{"type":"function_call_output","call_id":"c1","output":"text"}`
 	withResult := client.sendAgentRequest("responses", `"input":[`+riverQuestion+`,`+call+`]`).readResult(200)

@@ -11,6 +11,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"sync"
 	"time"
 	"unicode/utf8"
@@ -47,11 +48,15 @@ func RenderRequest(ctx context.Context, renderer engine.Engine, model string, re
 		}
 		err = engine.TruncateError(err)
 	}()
-	parameters, err := engine.DecodeParameters(request.Parameters)
+	parametersText, images := request.SplitParameters()
+	if len(images) > 0 && !slices.Contains(renderer.Info().VisionModels, model) {
+		return nil, fmt.Errorf("%w: model %q accepts no images on the selected node", engine.ErrInvalidInput, model)
+	}
+	parameters, err := engine.DecodeParameters(parametersText)
 	if err != nil {
 		return nil, err
 	}
-	input := engine.Input{Model: model, Parameters: parameters, IsContinuation: request.Operation == wire.OperationTurn || request.OmitsStartToken}
+	input := engine.Input{Model: model, Parameters: parameters, Images: images, IsContinuation: request.Operation == wire.OperationTurn || request.OmitsStartToken}
 	// A count has no ArrivalTime.
 	input.Date = time.Unix(cmp.Or(request.Trace.ArrivalTime, time.Now().Unix()), 0).UTC().Truncate(24 * time.Hour)
 	input.IsRaw = request.PromptForm.IsRaw()

@@ -12,6 +12,7 @@ import (
 
 	"github.com/caldera-inference/tandem/internal/gateway"
 	"github.com/caldera-inference/tandem/internal/gateway/handover"
+	"github.com/caldera-inference/tandem/internal/gateway/imagefile"
 	"github.com/caldera-inference/tandem/internal/gateway/queue"
 	"github.com/caldera-inference/tandem/internal/member/address"
 	"github.com/caldera-inference/tandem/internal/member/certs"
@@ -29,6 +30,7 @@ type gatewayOptions struct {
 	httpListen       string
 	apiKeys          flags.Path
 	allowedOrigins   flags.List
+	imageHosts       flags.List
 	httpsCertificate flags.Path
 	httpsKey         flags.Path
 	protection       wire.Protection
@@ -66,12 +68,16 @@ To restart it, run the same command again. A gateway with the same --name and
 	set.Var(&options.httpsCertificate, "https-cert", "PEM certificate chain; with --https-key, clients are served over HTTPS")
 	set.Var(&options.httpsKey, "https-key", "PEM private key of --https-cert")
 	set.Var(&options.allowedOrigins, "allow-origins", "comma-separated `origins` of web pages that may call the API, such as https://*.example.com")
+	set.Var(&options.imageHosts, "image-hosts", "comma-separated `hosts` from which image URLs are fetched, such as *.example.com or 10.0.0.5:9000 (default: none)")
 	options.AddFlags(set)
 	flags.AddSeedEndpoints(set, &options.SeedEndpoints)
 	return command
 }
 
 func runGateway(ctx context.Context, options *gatewayOptions) error {
+	if err := imagefile.Hosts(options.imageHosts).Validate(); err != nil {
+		return fmt.Errorf("--image-hosts: %w", err)
+	}
 	httpAddress, err := parseClientAddress(options)
 	if err != nil {
 		return err
@@ -104,6 +110,7 @@ func runGateway(ctx context.Context, options *gatewayOptions) error {
 		QueueTimeout:    options.queueTimeout,
 		QueueBytes:      int64(options.queueMemory),
 		AllowedOrigins:  options.allowedOrigins,
+		ImageHosts:      imagefile.Hosts(options.imageHosts),
 		Store:           member.Store,
 		IdleTimeout:     options.IdleTimeout,
 		ResidentTimeout: options.ResidentTimeout,

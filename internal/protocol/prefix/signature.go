@@ -58,7 +58,13 @@ func (c *content) appendMessages(messages []engine.Message) {
 			c.turnEnds = append(c.turnEnds, c.length)
 		}
 		hasUserMessage = hasUserMessage || message.Role == engine.RoleUser
-		c.appendFields(string(message.Role), message.Name, message.ToolCallID, message.Text)
+		c.appendFields(string(message.Role), message.Name, message.ToolCallID)
+		offset := 0
+		for _, image := range message.Images {
+			c.appendFields(message.Text[offset:image.Offset], string(image.Digest[:]))
+			offset = image.Offset
+		}
+		c.appendFields(message.Text[offset:])
 		for _, call := range message.ToolCalls {
 			c.appendFields(call.ID, call.Name, call.Arguments)
 		}
@@ -68,7 +74,8 @@ func (c *content) appendMessages(messages []engine.Message) {
 func readContent(request *wire.Request) (*content, error) {
 	tools, messages := request.Tools, request.Messages
 	if messages == nil {
-		parameters, err := engine.DecodeParameters(request.Parameters)
+		text, _ := request.SplitParameters()
+		parameters, err := engine.DecodeParameters(text)
 		if err == nil && request.IsConversation {
 			messages, err = wire.DecodeMessages(request.Input)
 		}

@@ -60,6 +60,7 @@ type Log struct {
 	isLogOnly bool
 	// features, minTokens, stop and idleTimeout are those of the last turn.
 	features    engine.Features
+	hasImages   bool
 	minTokens   int
 	stop        []string
 	idleTimeout time.Duration
@@ -248,7 +249,7 @@ func (l *Log) indexTurn(request *wire.Turn, end int) {
 		l.cacheSalt, l.isLogOnly = request.CacheSalt, request.IsLogOnly
 	}
 	l.stop, l.idleTimeout = request.Stop, request.IdleTimeout
-	l.features, l.minTokens = request.Features, request.MinTokens
+	l.features, l.minTokens, l.hasImages = request.Features, request.MinTokens, request.HasImages
 	l.requestsSize += end - l.length
 	l.addStoredCount(l.GetLastTurn(), 1)
 }
@@ -264,6 +265,9 @@ func (l *Log) GetIdleTimeout() time.Duration { return l.idleTimeout }
 
 // GetCacheSalt returns the wire.Turn.CacheSalt of the first turn.
 func (l *Log) GetCacheSalt() wire.CacheSalt { return l.cacheSalt }
+
+// HasImages returns the wire.Turn.HasImages of the last turn.
+func (l *Log) HasImages() bool { return l.hasImages }
 
 // IsLogOnly returns the wire.Turn.IsLogOnly of the first turn.
 func (l *Log) IsLogOnly() bool { return l.isLogOnly }

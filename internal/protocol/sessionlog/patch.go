@@ -4,6 +4,7 @@ import (
 	"math"
 	"slices"
 
+	"github.com/caldera-inference/tandem/engine"
 	"github.com/caldera-inference/tandem/internal/protocol/wire"
 )
 
@@ -24,6 +25,17 @@ func CountCommonPrefix[T comparable](a, b []T) int {
 // ReadParameters returns the wire.Request.Parameters of turn.
 func (l *Log) ReadParameters(turn *Turn) []byte {
 	return slices.Concat(l.resolvePatches(turn.Index, parametersField, 0, math.MaxInt)...)
+}
+
+// ReadEngineInput returns the result of wire.SplitParameters for turn. The images stay valid when the log changes.
+func (l *Log) ReadEngineInput(turn *Turn) (parameters []byte, images []engine.Image) {
+	return wire.SplitParameters(l.ReadParameters(turn), func(from, to int) []byte {
+		parts := l.resolvePatches(turn.Index, sourceField, from, to)
+		if len(parts) == 1 {
+			return parts[0] // A copy of each file would delay the node's tokens.
+		}
+		return slices.Concat(parts...)
+	})
 }
 
 // ReadSource returns the bytes in [from, to) that the wire.Request.Source of turn has.

@@ -7,7 +7,7 @@ func (l *Log) GetRequirement() wire.Requirement {
 	requirement := wire.Requirement{Model: l.GetModel()}
 	if l.IsRunning() {
 		requirement.ContextTokens = len(l.tokens) + l.CountRemainingTokens()
-		requirement.Features = l.features
+		requirement.Features, requirement.NeedsVision = l.features, l.hasImages
 	}
 	return requirement
 }

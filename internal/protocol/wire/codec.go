@@ -31,7 +31,7 @@ const UpgradeAdvice = "a member below version 4 must first be upgraded to releas
 // MaxLogSize is the largest session log in bytes.
 const MaxLogSize = 60 << 20
 
-// MaxFrameSize is the largest frame in bytes. It holds the largest Request.
+// MaxFrameSize is the largest frame in bytes. A Request with a larger payload is detached.
 const MaxFrameSize = 64 << 20
 
 // ErrMalformed reports bytes that are not a valid encoding.

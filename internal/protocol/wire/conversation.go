@@ -23,6 +23,12 @@ func AppendMessages(buffer []byte, messages ...engine.Message) []byte {
 			buffer = appendStrings(buffer, call.ID, call.Name, call.Arguments)
 		}
 		buffer = appendBytes(buffer, EncodeTokens(message.Tokens))
+		if len(message.Images) > 0 { // A later field must write a count of 0.
+			buffer = appendInt(buffer, len(message.Images))
+		}
+		for _, image := range message.Images {
+			buffer = append(appendInt(buffer, image.Offset), image.Digest[:]...)
+		}
 		binary.LittleEndian.PutUint32(buffer[sizeOffset:], uint32(len(buffer)-bodyStart))
 	}
 	return buffer
@@ -53,12 +59,26 @@ func DecodeMessages(input []byte) ([]engine.Message, error) {
 			message.ToolCalls = append(message.ToolCalls, engine.ToolCall{ID: body.aliasString(), Name: body.aliasString(), Arguments: body.aliasString()})
 		}
 		message.Tokens = DecodeTokens(nil, body.readBytes())
+		if len(body.data) > 0 {
+			message.Images = body.readImagePositions(len(message.Text))
+		}
 		if body.failed {
 			return nil, fmt.Errorf("message %d: %w", len(messages), ErrMalformed)
 		}
 		messages = append(messages, message)
 	}
 	return messages, nil
+}
+
+// readImagePositions requires ascending offsets of at most textSize.
+func (d *decoder) readImagePositions(textSize int) (positions []engine.ImagePosition) {
+	for count, minOffset := d.readInt(), 0; len(positions) < count && !d.failed; {
+		position := engine.ImagePosition{Offset: d.readInt()}
+		copy(position.Digest[:], d.readFixed(len(position.Digest)))
+		d.failed = d.failed || position.Offset < minOffset || position.Offset > textSize
+		positions, minOffset = append(positions, position), position.Offset
+	}
+	return positions
 }
 
 func (d *decoder) readMessageBody() []byte { return d.readFixed(d.toInt(uint64(d.readUint32()))) }

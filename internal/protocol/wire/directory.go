@@ -77,8 +77,9 @@ type Member struct {
 	IsExact       bool
 	RendersSuffix bool
 	SupportsRaw   bool `cbor:",omitempty"`
-	// LimitedOptions is that of the node's engine.Info.
+	// LimitedOptions and VisionModels are those of the node's engine.Info.
 	LimitedOptions []string `cbor:",omitempty"`
+	VisionModels   []string `cbor:",omitempty"`
 	// Features is that of the node's engine.Info.
 	Features engine.Features `cbor:",omitempty"`
 	// AppliesCacheSalt is false for a node of a release that ignores Request.CacheSalt.
@@ -111,7 +112,8 @@ func (m *Member) Speaks(version uint16) bool {
 // SupportsRequest reports whether the node m applies all options of request.
 func (m *Member) SupportsRequest(request *Request) bool {
 	return (request.CacheSalt == 0 || m.AppliesCacheSalt) && (request.PromptForm != PromptTokens || m.SupportsRaw) &&
-		m.Features.Contains(request.Features) && (m.ReturnsTokens() || !request.NeedsTokens && !request.Trace.IsLaterChoice)
+		m.Features.Contains(request.Features) && (m.ReturnsTokens() || !request.NeedsTokens && !request.Trace.IsLaterChoice) &&
+		(slices.Contains(m.VisionModels, request.Model) || !HasImages(request.Parameters))
 }
 
 // ReturnsTokens reports whether the node m applies Request.NeedsTokens and Trace.IsLaterChoice.

@@ -111,6 +111,8 @@ type Turn struct {
 	// IdleTimeout and Tier are those of the Request.
 	IdleTimeout time.Duration `cbor:"550,keyasint,omitempty"`
 	Tier        Tier          `cbor:"670,keyasint,omitempty"`
+	// HasImages is the result of that function for the turn's whole Parameters.
+	HasImages bool `cbor:"751,keyasint,omitempty"`
 	// Features and MinTokens are those of the Request.
 	Features  engine.Features `cbor:"770,keyasint,omitempty"`
 	MinTokens int             `cbor:"771,keyasint,omitempty"`

@@ -47,11 +47,13 @@ type Requirement struct {
 	Model string
 	// ContextTokens is the length that the context of a running turn can reach, or 0.
 	ContextTokens int
-	// Features are those of a running turn.
-	Features engine.Features
+	// Features and NeedsVision are those of a running turn.
+	Features    engine.Features
+	NeedsVision bool
 }
 
 // IsMetBy reports whether node could continue the session. Every node meets the zero value.
 func (r Requirement) IsMetBy(node *Member) bool {
-	return r == (Requirement{}) || (node.MayServe(r.Model) && node.Features.Contains(r.Features) && (node.MaxContextTokens == 0 || node.MaxContextTokens >= r.ContextTokens))
+	return r == (Requirement{}) || (node.MayServe(r.Model) && node.Features.Contains(r.Features) &&
+		(!r.NeedsVision || slices.Contains(node.VisionModels, r.Model)) && (node.MaxContextTokens == 0 || node.MaxContextTokens >= r.ContextTokens))
 }

@@ -87,7 +87,7 @@ const (
 	MaxKeySize        = 512
 	MaxInputSize      = 16 << 20
 	MaxMetadataSize   = 64 << 10
-	MaxSourceSize     = 32 << 20
+	MaxSourceSize     = 56 << 20
 	MaxParametersSize = 4 << 20
 	MaxStopCount      = 16
 	MaxStopSize       = 1024
@@ -192,7 +192,9 @@ type Request struct {
 	// gateway computes Signature from them.
 	Messages []engine.Message `cbor:"-"`
 	Tools    []engine.Tool    `cbor:"-"`
-	// Parameters is the JSON encoding of engine.Parameters, or empty.
+	// Images has the distinct files that the messages refer to, until AttachImages.
+	Images []engine.Image `cbor:"-"`
+	// Parameters is the JSON encoding of engine.Parameters, or empty. AttachImages extends it.
 	Parameters []byte `cbor:"21,keyasint,omitempty"`
 	// Features and MinTokens are those of Parameters. Stop ignores the strings that end in the first MinTokens tokens.
 	Features  engine.Features `cbor:"770,keyasint,omitempty"`

@@ -158,6 +158,11 @@ func TestEntriesRoundTrip(t *testing.T) {
 func generateConversation() []engine.Message {
 	var messages [3]engine.Message
 	fillValue(reflect.ValueOf(&messages).Elem(), rand.New(rand.NewPCG(1, 0)))
+	for _, message := range messages {
+		for index := range message.Images {
+			message.Images[index].Offset = min(index, len(message.Text))
+		}
+	}
 	return messages[:]
 }
 
@@ -175,6 +180,14 @@ func TestContinuationExtendsEncodedConversation(t *testing.T) {
 	requireConversation(t, messages, input)
 	if prefix := AppendMessages(nil, messages[:2]...); !bytes.HasPrefix(input, prefix) {
 		t.Fatalf("input %x does not start with %x", input, prefix)
+	}
+}
+
+func TestImageOffsetsMustAscendWithinText(t *testing.T) {
+	for _, images := range [][]engine.ImagePosition{{{Offset: 3}}, {{Offset: 2}, {Offset: 1}}} {
+		if _, err := DecodeMessages(AppendMessages(nil, engine.Message{Text: "ab", Images: images})); !errors.Is(err, ErrMalformed) {
+			t.Errorf("images %v gave error %v, expected ErrMalformed", images, err)
+		}
 	}
 }
 

@@ -16,8 +16,8 @@ import (
 // An object is magic, one byte with its format version, its Header in CBOR, its entries, and the XXH3
 // hash of all that, little-endian. The entries are those of package wire.
 //
-// Readers ignore the header fields that they do not know, and keep such entries. So an entry for a
-// turn's images needs no new version until an older reader would misread a session without it.
+// Readers ignore the header fields that they do not know, and keep such entries. So a new kind of
+// entry needs no new version until an older reader would misread a session without it.
 const (
 	magic         = "TANDEM"
 	formatVersion = 1

@@ -18,6 +18,7 @@ RULES: dict[Outcome, list[str]] = {
         # Media, and what another provider has encrypted.
         r"<(image|image_url|input_image|input_audio|input_file|file|input_video_reference)>",
         r"<(container_upload|browser_state|redacted_thinking)>|\.source<(base64|url|file)>",
+        r"<image>\.transformations.*",
         r"<(computer_call_output|image_generation_call|video_read_call_output)>",
         r"<(web_search_tool_result|advisor_redacted_result|encrypted_code_execution_result)>",
         r"<web_search_tool_result>\.content.*|\.file_type",

@@ -15,6 +15,8 @@ NAMED_SAMPLES: dict[str, list[Any]] = {
     "max_tokens": [500, 1],
     "max_completion_tokens": [1],
     "max_output_tokens": [1],
+    # Two GIF headers, which are also the content of a text document.
+    "data": ["R0lGODlhAQABAAAAAA==", "R0lGODlhAgABAAAAAA=="],
     "stop": [" "],
     "stop_sequences": [[" "]],
 }

@@ -54,6 +54,7 @@ func (c *Call) BuildTurn(log *sessionlog.Log) (*wire.Turn, wire.Reply) {
 		Stop: request.Stop, Metadata: request.Metadata, Trace: request.Trace, InputTokens: len(input), Signature: request.Signature,
 		Fingerprint: settings.Fingerprint, HasNonce: request.Nonce != 0, KeyedNonce: request.GetKeyedNonce(), PromptForm: request.PromptForm,
 		IdleTimeout: min(request.IdleTimeout, nodeconfig.MaxTimeout), Tier: request.Tier, Features: request.Features, MinTokens: request.MinTokens,
+		HasImages: wire.HasImages(request.Parameters),
 	}
 	if isLogOnly := request.IsLogOnly || settings.Engine.IsLogOnly; log.CountTurns() == 0 {
 		turn.CacheSalt, turn.IsLogOnly = request.CacheSalt, isLogOnly
@@ -63,6 +64,9 @@ func (c *Call) BuildTurn(log *sessionlog.Log) (*wire.Turn, wire.Reply) {
 	if request.Operation == wire.OperationTurn {
 		if request.IsConversation && log.GetLastTurn().IsErased {
 			return nil, formatRefusal(wire.CodeConflict, "the turn that the messages follow was erased")
+		}
+		if log.HasImages() {
+			return nil, formatRefusal(wire.CodeConflict, "the session has images, so only the API that has sent them can continue it")
 		}
 		turn.Model = log.GetModel()
 		turn.Seed = log.ReadRequest(log.GetLastTurn()).Seed

@@ -204,10 +204,11 @@ func (r *Runner) startSequence() {
 	turn, heldCount, reusedCount := log.GetLastTurn(), r.blocks.CountHeld(), r.countReusedBlocks()
 	request := log.ReadRequest(turn)
 	start := &engine.Sequence{
-		Model: log.GetModel(), Seed: request.Seed, Parameters: log.ReadParameters(turn), IsRaw: request.PromptForm.IsRaw(),
+		Model: log.GetModel(), Seed: request.Seed, IsRaw: request.PromptForm.IsRaw(),
 		Tokens: log.ShareTokens(), OutputStart: turn.OutputStart, MaxTokens: turn.MaxTokens, State: slices.Clone(r.state),
 		IsRebuild: reusedCount < log.CountSettledBlocks(), CacheScope: r.blocks.ComputeCacheScope(), IsDefaultScope: r.blocks.IsDefaultScope(),
 	}
+	start.Parameters, start.Images = log.ReadEngineInput(turn)
 	snapshotHandles, givenCount := r.prepareRestore(start)
 	if !turn.HasStarted {
 		uncachedCount := turn.OutputStart - settings.CountTokens(reusedCount)
