@@ -8,15 +8,20 @@ import (
 	"github.com/caldera-inference/tandem/internal/llama/llamatest"
 )
 
-// sendCachedPrompt returns the cached_tokens of a long prompt that is the same in each call.
-func (c *testCluster) sendCachedPrompt(salt string) int {
+// sendLongPrompt returns the usage of a prompt that is the same in each call.
+func (c *testCluster) sendLongPrompt(salt string) usage {
 	body := object{
 		"model": c.model, "messages": newQuestion(strings.Repeat("A long question. ", 50)), "max_tokens": 2,
 		"stream_options": object{"include_usage": true}, "cache_salt": salt,
 	}
 	result, err := readAnswer(c.t.Context(), c.url+"/v1/chat/completions", body, nil)
 	mustSucceed(c.t, err)
-	return result.usage.Details.CachedTokens
+	return result.usage
+}
+
+// sendCachedPrompt returns the cached_tokens of sendLongPrompt.
+func (c *testCluster) sendCachedPrompt(salt string) int {
+	return c.sendLongPrompt(salt).Details.CachedTokens
 }
 
 func TestLlamaServerDecidesCachedTokens(t *testing.T) {
@@ -39,14 +44,13 @@ func TestLlamaServerSeparatesCacheScopes(t *testing.T) {
 	t.Parallel()
 	servers := startLlamaServers(t, 1, llamatest.RandomModel, "--metrics")
 	c := startCluster(t, servers)
-	var prefilledCounts [2]float64
-	for index := range prefilledCounts {
-		c.sendCachedPrompt(fmt.Sprint(index))
-		prefilledCounts[index] = fetchMetric(t, servers[0].getURL(), "llamacpp:prompt_tokens_total")
-	}
-	// Each restart of a stream, as after invalid UTF-8, adds a token.
-	if first, second := prefilledCounts[0], prefilledCounts[1]-prefilledCounts[0]; second < first-20 {
-		t.Errorf("the second scope has prefilled %v of %v tokens", second, first)
+	countPrefilledTokens := func() int { return int(fetchMetric(t, servers[0].getURL(), "llamacpp:prompt_tokens_total")) }
+	for index := range 2 {
+		previousCount := countPrefilledTokens()
+		promptTokens := c.sendLongPrompt(fmt.Sprint(index)).PromptTokens
+		if count := countPrefilledTokens() - previousCount; count < promptTokens || promptTokens == 0 { // The nodes' probes count too.
+			t.Errorf("scope %d has prefilled %d of %d tokens", index, count, promptTokens)
+		}
 	}
 	waitUntil(t, "a repeated prompt without a scope has cached tokens", func() bool { return c.sendCachedPrompt("") > 0 })
 }
