@@ -57,6 +57,7 @@ func TestKeyedRetryReachesGatewayOfOtherRelease(t *testing.T) {
 	t.Run("old_nodes", func(t *testing.T) {
 		knownissue.Issue{Violation: "^attempt 1 gets status 409"}.CheckViolations(t, r.listRetryViolations()...)
 	})
+	t.Run("new_options", r.checkNewOptionsAreRefused)
 	upgradeMembers(r.Nodes)
 	for _, violation := range r.listRetryViolations() {
 		t.Error(violation)

@@ -46,7 +46,8 @@ func (o *Options) Validate(items []Item, model api.Model) (*Plan, *api.Error) {
 	parameters := &p.Parameters
 	if p.IsCompaction {
 		parameters.ToolChoice, parameters.AllowedTools, parameters.Schema = engine.ToolChoiceNone, nil, nil
-		p.Stop, parameters.Logprobs = nil, nil
+		parameters.Logprobs, parameters.MinTokens, parameters.StopTokens, parameters.LogitBias = nil, 0, nil, nil
+		p.Stop = nil
 	}
 	// Agents send a request with only a hosted tool to run that tool, and take any answer for its result.
 	if len(parameters.Tools) == 0 && parameters.ToolChoice != engine.ToolChoiceNone && p.tools.omissionError != nil {

@@ -40,10 +40,14 @@ func readCount(field jsonbody.Value, minimum, maximum int64) int {
 	return int(count)
 }
 
-// ReadTokenOptions reads the options of chat and text completions that refer to single tokens, and n. It must follow ReadTokenLimit.
-func (o *Options) ReadTokenOptions(body *jsonbody.Object) {
+// ReadChoiceOptions reads the options that only chat and text completions have.
+func (o *Options) ReadChoiceOptions(body *jsonbody.Object) {
 	o.ChoiceCount = readCount(body.GetField("n"), 1, maxChoiceCount)
 	o.ReturnsTokens = body.GetField("return_token_ids").GetBool()
+}
+
+// ReadTokenOptions reads the sampling options that refer to single tokens. It must follow ReadTokenLimit.
+func (o *Options) ReadTokenOptions(body *jsonbody.Object) {
 	o.readLogitBias(body.GetField("logit_bias"))
 
 	parameters := &o.Parameters

@@ -24,7 +24,7 @@ func readCompletionOptions(body *jsonbody.Object) completionRequest {
 	body.GetField("model").Require()
 	options := readOptions(body, "max_completion_tokens", "max_tokens")
 	readCacheOptions(body.GetField("prompt_cache_options").GetObject(), options)
-	options.ReadTokenOptions(body)
+	options.ReadChoiceOptions(body)
 	return completionRequest{options: options, format: readChoiceFormat(body)}
 }
 

@@ -63,6 +63,7 @@ func readOptions(body *jsonbody.Object, limitNames ...string) *completion.Option
 	options.ReadStop(body.GetField("stop"))
 	options.ReadSampling(body)
 	options.ReadTier(body)
+	options.ReadTokenOptions(body)
 	readLogprobs(body, options)
 	body.GetField("stream_options").GetObject() // Any object is accepted.
 	return options

@@ -295,7 +295,7 @@ func TestRefusalsNameTheField(t *testing.T) {
 	for fields, param := range map[string]string{
 		`"input":null`:                       "input",
 		`"n":2`:                              "n",
-		`"min_tokens":9`:                     "min_tokens",
+		`"min_tokens":9,"stop":"a"`:          "min_tokens",
 		`"input":[]`:                         "input",
 		`"max_output_tokens":-2`:             "max_output_tokens",
 		`"store":false,"background":true`:    "store",

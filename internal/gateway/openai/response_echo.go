@@ -86,6 +86,9 @@ func readSavedOptions(body *jsonbody.Object, options *completion.Options) *saved
 	if reasoning := body.GetField("reasoning"); !reasoning.IsNull() {
 		small.Reasoning = addDefaults(reasoning, reasoningDefaults)
 	}
+	if len(small.Stop) > 0 && options.Parameters.MinTokens > 0 {
+		body.GetField("min_tokens").RecordRefusal("cannot be combined with stop in a response; use chat completions")
+	}
 	if small.Background && !small.Store {
 		body.GetField("store").RecordRefusal("must be true with background")
 	}

@@ -38,8 +38,8 @@ RULES: dict[Outcome, list[str]] = {
     ],
     Outcome.REFUSED: [
         # Features that Tandem lacks.
-        r"^[\w/]+\.(audio|best_of|echo|logit_bias|logprobs|modalities|n|suffix|top_logprobs)",
-        r"^[\w/]+\.(container.*|conversation|include|moderation|multi_agent|web_search_options)",
+        r"^[\w/]+\.(audio|best_of|echo|modalities|suffix)",
+        r"^[\w/]+\.(container.*|conversation|moderation|multi_agent|web_search_options)",
         r"^responses\.(prompt|reasoning\.experimental\.persistent)|\.thread<continue>",
         r"\.tool_choice<(file_search|mcp|programmatic_tool_calling)>",
         # The notation for functions that OpenAI has deprecated.

@@ -17,6 +17,7 @@ NAMED_SAMPLES: dict[str, list[Any]] = {
     "max_output_tokens": [1],
     # Two GIF headers, which are also the content of a text document.
     "data": ["R0lGODlhAQABAAAAAA==", "R0lGODlhAgABAAAAAA=="],
+    "logit_bias": [{"77": 100}],
     "stop": [" "],
     "stop_sequences": [[" "]],
 }

@@ -29,6 +29,7 @@ REQUESTS: list[tuple[dict[str, Any], list[str]]] = [
     ({"input": [QUESTION, {**ANSWER, "phase": "commentary"}, QUESTION]}, ["message"]),
     ({"input": [QUESTION], "tools": [TOOL]}, ["function_call"]),
     ({"input": [QUESTION], "max_output_tokens": 2}, ["message"]),
+    ({"input": [QUESTION], "top_logprobs": 2}, ["message"]),
     (
         {"input": [QUESTION], "reasoning": {"effort": "low", "summary": "auto"}},
         ["reasoning", "message"],
@@ -100,12 +101,27 @@ def check_streamed_custom_call() -> None:
             raise AssertionError("the SDK is fixed; update docs/agents.md")
 
 
+def check_choices_with_logprobs() -> None:
+    client = openai.OpenAI(_strict_response_validation=True)
+    options: dict[str, Any] = {"model": MODEL, "n": 3, "seed": 1, "max_tokens": 8}
+    text = client.completions.create(prompt="Hi", logprobs=2, **options)
+    assert [len(choice.logprobs.tokens) for choice in text.choices] == [8] * 3, text
+    options |= {"messages": [{"role": "user", "content": "Hi"}], "logprobs": True}
+    expected = client.chat.completions.create(top_logprobs=2, **options).choices
+    with client.chat.completions.stream(top_logprobs=2, **options) as stream:
+        actual = stream.until_done().current_completion_snapshot.choices
+    assert [choice.logprobs for choice in actual] == [
+        choice.logprobs for choice in expected
+    ], actual
+
+
 def main() -> None:
     with httpx.Client(base_url=os.environ["OPENAI_BASE_URL"]) as client:
         for fields, expected in REQUESTS:
             check_response(client, fields, expected)
         check_compaction(client)
     check_models()
+    check_choices_with_logprobs()
     check_streamed_custom_call()
     print("All replies are valid.")
 
