@@ -3,6 +3,7 @@ package call
 import (
 	"testing"
 
+	"github.com/caldera-inference/tandem/engine"
 	"github.com/caldera-inference/tandem/internal/protocol/sessionlog"
 	"github.com/caldera-inference/tandem/internal/protocol/wire"
 	"github.com/caldera-inference/tandem/internal/testtools/nodetest"
@@ -21,8 +22,12 @@ func TestContinuationNeedsLogSpaceForItsOutput(t *testing.T) {
 		_, refusal := f.newCall(request).BuildTurn(&f.Log)
 		nodetest.RequireEqual(t, "code", refusal.Code, expected)
 	}
+	detailed := newRequest(wire.OperationContinue, 0, "hello again")
+	detailed.MaxTokens, detailed.Features = 100, engine.FeatureLogprobs
+	_, refusal := f.newCall(detailed).BuildTurn(&f.Log)
+	nodetest.RequireEqual(t, "code of a turn with log probabilities", refusal.Code, wire.CodeContextTooLarge)
 	unlimited := newRequest(wire.OperationTurn, 3, "again")
 	unlimited.MaxTokens = 0
-	_, refusal := f.newCall(unlimited).BuildTurn(&f.Log)
+	_, refusal = f.newCall(unlimited).BuildTurn(&f.Log)
 	nodetest.RequireEqual(t, "code of a session's turn without max_tokens", refusal.Code, wire.CodeOK)
 }

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/caldera-inference/tandem/engine"
 	"github.com/caldera-inference/tandem/internal/node/nodeconfig"
 	"github.com/caldera-inference/tandem/internal/protocol/sessionlog"
 	"github.com/caldera-inference/tandem/internal/protocol/wire"
@@ -18,6 +19,8 @@ const (
 	// templateSlack is the end of a turn's input that its continuation may render differently,
 	// such as the marker that opens the assistant's answer.
 	templateSlack = 16
+	// logprobBytesPerToken estimates the size of a token's wire.Logprobs with all alternatives.
+	logprobBytesPerToken = 16 * (1 + engine.MaxTopLogprobs)
 )
 
 // CheckContinuation returns the zero value if the rendered call can add a turn to the session with
@@ -136,7 +139,11 @@ func (c *Call) estimateOutputSize(log *sessionlog.Log, turn *wire.Turn) int {
 	if log.CountTurns() == 0 || (c.Request.MaxTokens == 0 && c.Request.Nonce == 0) {
 		return 0
 	}
-	return min(turn.MaxTokens*nodeconfig.LogBytesPerToken, sessionlog.SizeLimit/2)
+	tokenSize := nodeconfig.LogBytesPerToken
+	if turn.Features.Contains(engine.FeatureLogprobs) {
+		tokenSize += logprobBytesPerToken
+	}
+	return min(turn.MaxTokens*tokenSize, sessionlog.SizeLimit/2)
 }
 
 func getEntrySize(turn *wire.Turn) int {
