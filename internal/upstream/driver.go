@@ -42,6 +42,8 @@ type Model struct {
 // Description is what a Driver has learned about its server.
 type Description struct {
 	Models []string
+	// HasVision reports that all of Models accept images.
+	HasVision bool
 	// Vocabulary identifies the meaning of token IDs and of Chunk.State. Turns move only
 	// between servers for which it is equal.
 	Vocabulary string
@@ -60,10 +62,11 @@ type Request struct {
 	// Seed has 31 bits, and differs for each continuation.
 	Seed       uint32
 	Parameters engine.Parameters
-	// IsRaw, Tokens, OutputStart and CacheScope are those of engine.Sequence. Tokens ends with
+	// IsRaw, Tokens, Images, OutputStart and CacheScope are those of engine.Sequence. Tokens ends with
 	// the last token of a chunk without IsHeld, or with the prompt.
 	IsRaw       bool
 	Tokens      []uint32
+	Images      []engine.Image
 	OutputStart int
 	CacheScope  string
 	// MayShareCache permits a server that cannot apply CacheScope to reuse the prefix of any other request.

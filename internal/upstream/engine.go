@@ -119,8 +119,14 @@ func (e *Engine) describeServer(ctx context.Context) (info engine.Info, slotCoun
 	if err != nil {
 		return info, 0, err
 	}
+	models := slices.Sorted(slices.Values(description.Models))
+	var visionModels []string
+	if description.HasVision {
+		visionModels = models
+	}
 	return engine.Info{
-		Models:           slices.Sorted(slices.Values(description.Models)),
+		Models:           models,
+		VisionModels:     visionModels,
 		Fingerprint:      fmt.Sprintf("upstream-%s-%.8x", kind, sha256.Sum256([]byte(description.Vocabulary))),
 		BlockSize:        placeholderSize,
 		TokensPerBlock:   tokensPerPlaceholder,

@@ -60,7 +60,7 @@ func (e *Engine) newSequence(command engine.Command) (*sequence, error) {
 	}
 	s.request = &Request{
 		Model: start.Model, Seed: uint32((start.Seed ^ start.Seed>>32 + uint64(outputCount)) & math.MaxInt32), Parameters: parameters,
-		IsRaw: start.IsRaw, Tokens: start.Tokens, OutputStart: start.OutputStart,
+		IsRaw: start.IsRaw, Tokens: start.Tokens, Images: start.Images, OutputStart: start.OutputStart,
 		CacheScope: start.CacheScope, MayShareCache: start.IsDefaultScope || e.config.SharesCache, MaxTokens: s.encoder.remainingCount,
 	}
 	if s.isResumed { // The state of a new turn is that of an earlier one.

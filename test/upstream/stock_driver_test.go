@@ -43,7 +43,7 @@ func newChatInput(parameters engine.Parameters) engine.Input {
 func newRequest(ctx context.Context, driver upstream.Driver, input engine.Input, maxTokens int) (upstream.Request, error) {
 	tokens, err := driver.Render(ctx, input)
 	return upstream.Request{
-		Model: modelName, Parameters: input.Parameters, IsRaw: input.IsRaw, Tokens: tokens, OutputStart: len(tokens), MaxTokens: maxTokens, CacheScope: "scope",
+		Model: modelName, Parameters: input.Parameters, IsRaw: input.IsRaw, Tokens: tokens, Images: input.Images, OutputStart: len(tokens), MaxTokens: maxTokens, CacheScope: "scope",
 	}, err
 }
 

@@ -106,7 +106,11 @@ func (e *escaper) escapeInput(input engine.Input) ([]engine.Message, engine.Para
 	for index := range messages {
 		message := &messages[index]
 		message.Name, message.ToolCallID = e.escapeText(message.Name), e.escapeText(message.ToolCallID)
-		message.Text, message.Reasoning = e.escapeText(message.Text), e.escapeText(message.Reasoning)
+		texts := splitText(*message)
+		message.Text, message.Reasoning, message.Images = e.escapeText(texts[0]), e.escapeText(message.Reasoning), slices.Clone(message.Images)
+		for index, text := range texts[1:] {
+			message.Images[index].Offset, message.Text = len(message.Text), message.Text+e.escapeText(text)
+		}
 		message.ToolCalls = slices.Clone(message.ToolCalls)
 		for index, call := range message.ToolCalls {
 			message.ToolCalls[index] = engine.ToolCall{ID: e.escapeText(call.ID), Name: e.escapeText(call.Name), Arguments: e.escapeJSON(call.Arguments)}

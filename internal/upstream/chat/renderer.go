@@ -120,7 +120,9 @@ func (r *Renderer) Render(ctx context.Context, input engine.Input) (tokens []uin
 		if !r.hasLaterSystemRole {
 			messages = engine.InlineLaterSystemMessages(messages)
 		}
-		tokens, err = r.tokenizer.TokenizeChat(ctx, NewRequest(input.Model, parameters, parameters.ListTemplateTools(), messages...))
+		request := NewRequest(input.Model, parameters, parameters.ListTemplateTools(), messages...)
+		AddImages(request, messages, EncodeImages(input.Images))
+		tokens, err = r.tokenizer.TokenizeChat(ctx, request)
 		tokens = r.escaper.removeSeparators(tokens)
 	}
 	if errors.Is(err, engine.ErrInvalidInput) && contextErrorPattern.MatchString(err.Error()) {

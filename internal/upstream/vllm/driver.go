@@ -12,6 +12,7 @@ import (
 	"fmt"
 	"maps"
 	"net/http"
+	"slices"
 	"sync/atomic"
 
 	"github.com/go-json-experiment/json"
@@ -37,7 +38,9 @@ type driver struct {
 	client   *upstream.Client
 	renderer atomic.Pointer[chat.Renderer]
 	speller  atomic.Pointer[speller]
-	plans    *lru.Cache[[sha256.Size]byte, *plan]
+	// imageMark is nil for a model without vision.
+	imageMark atomic.Pointer[imageMark]
+	plans     *lru.Cache[[sha256.Size]byte, *plan]
 	// validToken and all lower IDs are in the vocabulary.
 	validToken atomic.Uint32
 }
@@ -62,11 +65,16 @@ func (d *driver) Describe(ctx context.Context, models []upstream.Model) (upstrea
 	if err != nil {
 		return upstream.Description{}, err
 	}
+	mark, err := d.probeImageMark(ctx, models[0].ID)
+	if err != nil {
+		return upstream.Description{}, err
+	}
+	d.imageMark.Store(mark)
 	d.renderer.Store(renderer)
 	d.speller.Store(speller)
 	d.plans.Purge()
 	description := upstream.Description{
-		Vocabulary: renderer.Vocabulary, MaxContextTokens: models[0].MaxModelLength,
+		Vocabulary: renderer.Vocabulary, MaxContextTokens: models[0].MaxModelLength, HasVision: mark != nil,
 		LimitedOptions: []string{"frequency_penalty.failover", "presence_penalty.failover"}, Features: engine.AllFeatures,
 	}
 	for _, model := range models {
@@ -80,14 +88,33 @@ func (d *driver) CheckHealth(ctx context.Context) error {
 }
 
 func (d *driver) Render(ctx context.Context, input engine.Input) ([]uint32, error) {
-	return d.renderer.Load().Render(ctx, input)
+	tokens, err := d.renderer.Load().Render(ctx, input)
+	if mark := d.imageMark.Load(); err == nil && mark != nil {
+		err = mark.insertDigests(tokens, input.Messages)
+	}
+	return tokens, err
+}
+
+// renderedChat is a response of renderPath.
+type renderedChat struct {
+	Tokens   []uint32 `json:"token_ids"`
+	Features struct {
+		Placeholders struct {
+			Images []struct {
+				Offset uint `json:"offset"`
+			} `json:"image"`
+		} `json:"mm_placeholders"`
+	} `json:"features"`
+}
+
+func (d *driver) renderChat(ctx context.Context, request chat.Object) (response renderedChat, err error) {
+	request["mm_payload"] = "none" // Otherwise the response has each image's pixels.
+	err = d.client.PostJSON(ctx, renderPath, request, &response)
+	return response, err
 }
 
 func (d *driver) TokenizeChat(ctx context.Context, request chat.Object) ([]uint32, error) {
-	var response struct {
-		Tokens []uint32 `json:"token_ids"`
-	}
-	err := d.client.PostJSON(ctx, renderPath, request, &response)
+	response, err := d.renderChat(ctx, request)
 	return response.Tokens, err
 }
 
@@ -232,12 +259,20 @@ func (d *driver) Generate(ctx context.Context, request *upstream.Request, emit f
 	if err != nil {
 		return err
 	}
+	body := plan.createBody(request)
+	if mark := d.imageMark.Load(); mark != nil && len(request.Images) > 0 {
+		request = new(*request)
+		request.Tokens = slices.Clone(request.Tokens)
+		if body["token_ids"], body["content_parts"], err = mark.extractImages(request.Tokens, request.Images); err != nil {
+			return err
+		}
+	}
 	gate := &gate{emit: emit, grammar: plan.grammar, hasToolCall: len(request.State) > 0}
 	var replay *replay
 	if len(request.Tokens) > request.OutputStart || lacksText(request) {
 		replay = newReplay(d.client, request, plan, gate)
 	}
-	return upstream.PostStream(ctx, d.client, generatePath, plan.createBody(request), func(event *generateEvent) error {
+	return upstream.PostStream(ctx, d.client, generatePath, body, func(event *generateEvent) error {
 		if event.Usage != nil && len(event.Choices) == 0 {
 			emit(upstream.Chunk{PrefilledTokens: len(request.Tokens) - event.Usage.Details.CachedTokens})
 		}

@@ -1,0 +1,91 @@
+package upstream
+
+import (
+	"bytes"
+	"errors"
+	"flag"
+	"image"
+	"image/png"
+	"maps"
+	"math/rand/v2"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/caldera-inference/tandem/engine"
+	"github.com/caldera-inference/tandem/internal/upstream"
+	"github.com/caldera-inference/tandem/internal/upstream/chat"
+	"github.com/caldera-inference/tandem/internal/upstream/vllm"
+)
+
+var visionModelPath = flag.String("vision-model", "", "directory that engine/vllm/tests/tiny_vision_models.py has written")
+
+func createImage(t *testing.T, seed byte) engine.Image {
+	pixels := image.NewGray(image.Rect(0, 0, 160, 96))
+	_, err := rand.NewChaCha8([32]byte{seed}).Read(pixels.Pix)
+	var file bytes.Buffer
+	mustSucceed(t, errors.Join(err, png.Encode(&file, pixels)))
+	return engine.NewImage(file.Bytes())
+}
+
+// newImageInput puts text before each of images.
+func newImageInput(text string, images ...engine.Image) engine.Input {
+	input := newChatInput(engine.Parameters{})
+	message := &input.Messages[0]
+	for _, image := range images {
+		message.Text += text
+		message.Images = append(message.Images, engine.ImagePosition{Offset: len(message.Text), Digest: image.Digest})
+	}
+	input.Images = slices.Clone(images)
+	slices.Reverse(input.Images)
+	return input
+}
+
+// In float32, rounding does not change the continuations of this model.
+func TestStockVisionServer(t *testing.T) {
+	const maxTokens = 8
+	if *visionModelPath == "" {
+		t.Skip("needs -vision-model")
+	}
+	url := startStockServers(t, 1, *visionModelPath, "--dtype", "float32", "--limit-mm-per-prompt", `{"video":0}`)[0].getURL()
+	client, err := upstream.NewClient(upstream.Config{URL: url})
+	mustSucceed(t, err)
+	o := optionTest{t, vllm.New(client), modelName}
+	if description, err := o.driver.Describe(t.Context(), []upstream.Model{{ID: modelName}}); err != nil || !description.HasVision {
+		t.Fatalf("the description is %+v with the error %v, expected vision", description, err)
+	}
+
+	first, second := createImage(t, 1), createImage(t, 2)
+	var prompts [][]uint32
+	var texts []string
+	for _, input := range []engine.Input{newImageInput("é", first, second, first), newImageInput("é", second, first, first)} {
+		body := chat.NewRequest(modelName, input.Parameters, nil, input.Messages...)
+		chat.AddImages(body, input.Messages, chat.EncodeImages(input.Images))
+		maps.Copy(body, chat.NewSamplingOptions(input.Parameters, 0, maxTokens))
+		direct, err := readCompletion(t.Context(), client, body)
+		mustSucceed(t, err)
+		request := o.createRequest(input, maxTokens)
+		whole := o.generateRest(request, nil)
+		if string(whole.Text) != direct.Output.Text || request.OutputStart != direct.Usage.PromptTokens {
+			t.Fatalf("got %q after %d tokens, expected the server's %+v", whole.Text, request.OutputStart, direct)
+		}
+		// Each token is one character.
+		if rest := o.generateRest(request, whole.Tokens[:3]); !bytes.Equal(rest.Text, whole.Text[3:]) {
+			t.Errorf("the continuation is %q, expected the end of %q", rest.Text, whole.Text)
+		}
+		prompts, texts = append(prompts, request.Tokens), append(texts, string(whole.Text))
+	}
+	if slices.Equal(prompts[0], prompts[1]) || texts[0] == texts[1] {
+		t.Errorf("other images of equal size give the same tokens or answer: %v, %q", prompts, texts)
+	}
+
+	const markText = "<|image_pad|>"
+	plain := o.createRequest(newImageInput(strings.Repeat("a", len(markText)), first, second), 1)
+	if marked := o.createRequest(newImageInput(markText, first, second), 1); len(marked.Tokens) != len(plain.Tokens) {
+		t.Errorf("a text that spells the mark gives %d tokens, expected %d", len(marked.Tokens), len(plain.Tokens))
+	}
+	_, err = o.driver.Render(t.Context(), newImageInput("", engine.NewImage(first.Data[:200])))
+	if !errors.Is(err, engine.ErrInvalidInput) || !strings.Contains(err.Error(), "load image") {
+		t.Errorf("a truncated image gives the error %v, expected ErrInvalidInput", err)
+	}
+}
