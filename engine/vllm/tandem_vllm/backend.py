@@ -6,6 +6,7 @@ from collections.abc import Callable, Iterator
 from vllm.v1.engine.async_llm import AsyncLLM
 
 from .frontend import Frontend
+from .images import ImageLoader
 from .layout import Write, compute_restore_interval
 from .messages import Connection, Message
 from .ranks import Rank
@@ -13,11 +14,19 @@ from .ranks import Rank
 
 class Backend:
     def __init__(
-        self, node: Connection, engine: AsyncLLM, frontend: Frontend, ranks: list[Rank], info: Message
+        self,
+        node: Connection,
+        engine: AsyncLLM,
+        frontend: Frontend,
+        images: ImageLoader | None,
+        ranks: list[Rank],
+        info: Message,
     ) -> None:
         self.node = node
         self.engine = engine
         self.frontend = frontend
+        # It is None for a model without vision.
+        self.images = images
         self.info = info
         self.groups = ranks[0].list_groups()
         self.restore_interval = compute_restore_interval(self.groups)

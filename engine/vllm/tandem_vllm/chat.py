@@ -16,7 +16,13 @@ SAMPLING_DEFAULTS = {
     "min_p": 0.0,
     "frequency_penalty": 0.0,
     "presence_penalty": 0.0,
+    "min_tokens": 0,
+    "stop_token_ids": None,
+    "logit_bias": None,
+    "ignore_eos": False,
 }
+# The optional parameters of the engine protocol that create_chat_request applies.
+FEATURES = ["logprobs", "min_tokens", "stop_token_ids", "logit_bias", "ignore_eos"]
 
 
 def convert_tool(tool: Message) -> Message:
@@ -32,11 +38,24 @@ def convert_call(call: Message) -> Message:
     return {"id": call["id"], "type": "function", "function": {"name": call["name"], "arguments": arguments}}
 
 
+def convert_content(message: Message) -> str | list[Message]:
+    """vLLM's templates get only the positions of images. Their offsets count bytes."""
+    if not message.get("images"):
+        return str(message.get("text", ""))
+    text, start, parts = message.get("text", "").encode(), 0, list[Message]()
+    for image in message["images"]:
+        parts.append({"type": "text", "text": text[start : image["offset"]].decode()})
+        parts.append({"type": "image_pil", "image_pil": None, "uuid": image["digest"]})
+        start = image["offset"]
+    parts.append({"type": "text", "text": text[start:].decode()})
+    return [part for part in parts if part.get("text") != ""]
+
+
 def convert_message(message: Message) -> Any:
     converted: Message = {
         name: message[name] for name in ("role", "name", "reasoning", "tool_call_id") if name in message
     }
-    converted["content"] = message.get("text", "")
+    converted["content"] = convert_content(message)
     if calls := message.get("tool_calls"):
         converted["tool_calls"] = [convert_call(call) for call in calls]
     return converted
@@ -47,6 +66,8 @@ def create_chat_request(parameters: Message, seed: int = 0) -> ChatCompletionReq
     fields: Message = {name: parameters.get(name, default) for name, default in SAMPLING_DEFAULTS.items()}
     if fields["top_p"] == 0:  # It keeps only the likeliest token. vLLM requires a positive value.
         fields |= {"top_p": 1.0, "top_k": 1}
+    if "logprobs" in parameters:
+        fields |= {"logprobs": True, "top_logprobs": parameters["logprobs"]}
     allowed_names = parameters.get("allowed_tools")
     tools = [tool for tool in parameters.get("tools", []) if not allowed_names or tool["name"] in allowed_names]
     if tools and parameters.get("tool_choice") != "none":

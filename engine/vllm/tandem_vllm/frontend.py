@@ -1,17 +1,24 @@
 """Validates a turn's parameters, and converts them to a request for vLLM. Any thread may call it."""
 
 import json
+from collections.abc import Sequence
 from typing import Any
 
+import torch
 from vllm.entrypoints.openai.chat_completion.protocol import ChatCompletionRequest
-from vllm.inputs import tokens_input
+from vllm.inputs import EngineInput, mm_input, tokens_input
 from vllm.lora.request import LoRARequest
+from vllm.multimodal.inputs import MultiModalKwargsItems, PlaceholderRange
 from vllm.parser.abstract_parser import Parser
+from vllm.sampling_params import SamplingParams
 from vllm.tool_parsers.tool_strict_level import ToolStrictLevel
 from vllm.v1.engine.detokenizer import IncrementalDetokenizer
 from vllm.v1.engine.input_processor import InputProcessor
+from vllm.v1.worker.gpu.sample.logit_bias import MAX_NUM_LOGIT_BIAS_TOKENS, MAX_NUM_STOP_TOKEN_IDS
 
 from .chat import create_chat_request
+from .image_tokens import PlacedImage
+from .logprobs import LogprobConverter
 from .messages import Message
 from .turn import Turn
 
@@ -31,6 +38,34 @@ def adjust_request(parser: Parser, request: ChatCompletionRequest) -> ChatComple
     return adjusted
 
 
+def check_sampling_limits(sampling: SamplingParams) -> None:
+    """vLLM checks these only in its worker, which then exits."""
+    counts = {
+        "logit_bias": (len(sampling.logit_bias or ()), MAX_NUM_LOGIT_BIAS_TOKENS),
+        "stop_token_ids with the model's end tokens": (len(sampling.all_stop_token_ids), MAX_NUM_STOP_TOKEN_IDS),
+    }
+    for name, (count, limit) in counts.items():
+        if count > limit:
+            raise ValueError(f"{name} has {count} tokens, expected at most {limit}")
+
+
+def create_inputs(prompt: list[int], images: Sequence[PlacedImage], cache_scope: str | None) -> EngineInput:
+    """The images lack their encoder's inputs, which each request adds as far as it needs them."""
+    if not images:
+        return tokens_input(prompt, cache_salt=cache_scope)
+    positions = []
+    for image in images:
+        mask = image.placeholder.is_embedding
+        length = len(mask or image.placeholder.tokens)
+        positions.append(PlaceholderRange(image.offset, length, None if mask is None else torch.tensor(mask)))
+    items = MultiModalKwargsItems({"image": [image.placeholder.position_fields for image in images]})
+    # These identify an image in vLLM's caches of blocks and of embeddings.
+    hashes = [f"{cache_scope}:{image.digest}" for image in images]
+    inputs = mm_input(prompt, items, {"image": hashes}, {"image": positions}, cache_salt=cache_scope)
+    inputs["skip_mm_cache"] = True
+    return inputs
+
+
 class Frontend:
     def __init__(
         self, processor: InputProcessor, parser_class: type[Parser] | None, models: dict[str, LoRARequest | None]
@@ -40,8 +75,9 @@ class Frontend:
         self._models = models
         self._model_config = processor.model_config
         self._tokenizer = processor.get_tokenizer()
+        self.logprobs = LogprobConverter(self._tokenizer, self._model_config.get_vocab_size())
 
-    def create_turn(self, start: Message, prompt: list[int]) -> Turn:
+    def create_turn(self, start: Message, prompt: list[int], images: Sequence[PlacedImage] = ()) -> Turn:
         """Return the turn of a start message. A render message has enough fields to validate its parameters."""
         model, parameters = start["model"], json.loads(start.get("parameters", b"{}"))
         if model not in self._models:
@@ -69,7 +105,7 @@ class Frontend:
             parser = create_parser()
             request = adjust_request(parser, request)
         sampling = request.to_sampling_params(self._model_config.max_model_len - len(prompt), {})
-        inputs = tokens_input(prompt, cache_salt=start.get("cache_scope"))
+        inputs = create_inputs(prompt, images, start.get("cache_scope"))
         core_request = self._processor.process_inputs(
             "turn", inputs, sampling, ("generate",), lora_request=self._models[model]
         )
@@ -77,13 +113,15 @@ class Frontend:
         core_request.reasoning_parser_kwargs = {"chat_template_kwargs": variables}
         detokenizer = IncrementalDetokenizer.from_new_request(self._tokenizer, core_request)
         assert core_request.sampling_params is not None
+        sampling = core_request.sampling_params
+        check_sampling_limits(sampling)
         return Turn(
             request,
             core_request,
             detokenizer,
             parser,
             create_parser,
-            core_request.sampling_params.all_stop_token_ids,
+            set(sampling.stop_token_ids or ()) if sampling.ignore_eos else sampling.all_stop_token_ids,
             "schema" in parameters,
             start.get("max_tokens", 0),
         )

@@ -14,6 +14,7 @@ from vllm.lora.request import LoRARequest
 from vllm.platforms import current_platform
 
 from . import VLLM_VERSION
+from .chat import FEATURES
 from .layout import Group
 from .messages import Message
 from .ranks import Rank
@@ -50,6 +51,13 @@ def list_rope_settings(model: ModelConfig) -> list[int]:
     """Return the engine's settings that change how keys are rotated. LongRoPE selects its factors by max_model_len."""
     rope_parameters = getattr(model.hf_text_config, "rope_parameters", None)
     return [model.max_model_len] if "longrope" in str(rope_parameters) else []
+
+
+def list_image_settings(model: ModelConfig) -> list[object]:
+    """Return the settings that change an image's embeddings or their number."""
+    if (config := model.multimodal_config) is None:
+        return []
+    return [model.hf_image_processor_config, config.mm_processor_kwargs, config.media_io_kwargs]
 
 
 def hash_json(value: object) -> str:
@@ -98,6 +106,7 @@ def describe_engine(
         # vLLM's CPU kernels pack pages for the instruction set.
         cpu_features if config.device_config.device_type == "cpu" else None,
         list_rope_settings(model),
+        *list_image_settings(model),
     ]
     draft_count = config.num_speculative_tokens
     block_count = min(rank.scheduler["block_count"] for rank in ranks)
@@ -113,6 +122,7 @@ def describe_engine(
         "pins_memory": worker["pins_memory"],
         "is_exact": is_exact,
         "supports_raw": True,
+        "features": FEATURES,
         "tokens_per_step": 1 + draft_count,
         "export_lag_tokens": 1 + draft_count + ranks[0].scheduler["lookahead_count"],
         "max_sequences": max_sequences * len(ranks),

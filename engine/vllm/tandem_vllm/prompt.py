@@ -5,6 +5,7 @@ import json
 import re
 import uuid
 from datetime import UTC, datetime
+from functools import reduce
 from itertools import groupby
 from operator import itemgetter
 from typing import Any
@@ -19,6 +20,12 @@ from .messages import Message, decode_tokens
 PROBE_ROLES = ("system", "user", "system", "user", "assistant", "system", "assistant", "user", "system")
 
 
+def join_messages(first: Message, second: Message) -> Message:
+    prefix = first.get("text", "") + "\n\n"
+    moved_images = [image | {"offset": len(prefix.encode()) + image["offset"]} for image in second.get("images", [])]
+    return first | {"text": prefix + second.get("text", ""), "images": first.get("images", []) + moved_images}
+
+
 def inline_later_system_messages(messages: list[Message]) -> list[Message]:
     """Make each system message but the first a user's text, and join it with the user's adjacent messages."""
     converted = messages[:1] + [
@@ -30,9 +37,7 @@ def inline_later_system_messages(messages: list[Message]) -> list[Message]:
     joined: list[Message] = []
     for role, group in groupby(converted, key=itemgetter("role")):
         parts = list(group)
-        if role == "user":
-            parts = [parts[0] | {"text": "\n\n".join(part.get("text", "") for part in parts)}]
-        joined += parts
+        joined += [reduce(join_messages, parts)] if role == "user" else parts
     return joined
 
 
@@ -91,6 +96,11 @@ class PromptRenderer:
         if self._list_control_tokens(native_tokens) == self._list_control_tokens(tokens):
             return native_tokens
         return self._tokenize_text(str(self._tokenizer.decode(tokens)))
+
+    def check_control_tokens(self, rendered: list[int], with_images: list[int]) -> None:
+        """vLLM tokenizes a prompt's whole text again if it finds no image's mark among the tokens."""
+        if len(self._list_control_tokens(with_images)) > len(self._list_control_tokens(rendered)):
+            raise ValueError("this model cannot take images beside a text that spells one of its control tokens")
 
     def _list_control_tokens(self, tokens: list[int]) -> list[int]:
         return [token for token in tokens if token in self._control_names]

@@ -1,17 +1,22 @@
 """An open sequence of the engine protocol."""
 
 import asyncio
+import sys
 import time
 from collections import deque
 from contextlib import suppress
+from itertools import zip_longest
 
 from vllm.exceptions import VLLMClientError
+from vllm.logprobs import LogprobsOnePosition
+from vllm.multimodal.inputs import MultiModalKwargsItem
 from vllm.outputs import RequestOutput
 from vllm.utils.math_utils import round_down
 from vllm.v1.engine.output_processor import RequestOutputCollector
 
 from .backend import Backend
 from .generation import Generation
+from .image_tokens import PlacedImage
 from .layout import SnapshotSchedule, Write, compute_restore_interval, list_restorable_indexes
 from .messages import Message, decode_tokens
 from .turn import Turn
@@ -31,6 +36,9 @@ class Sequence:
         self._id = start["id"]
         # The context, including the tokens in _held.
         self._tokens = decode_tokens(start.get("tokens", b""))
+        self._images: list[PlacedImage] = []
+        # vLLM has computed from this position on, although the node had later objects.
+        self._uncached_position = sys.maxsize
         # The fields of the token messages that the node has not yet allowed.
         self._held: deque[Message] = deque()
         self._limit = start.get("limit", 0)
@@ -66,6 +74,9 @@ class Sequence:
     async def run_until_closed(self) -> Message:
         """Return the fields of the closed message."""
         try:
+            if digests := self._start.get("images"):
+                assert self._backend.images is not None
+                self._images = await self._backend.images.extract_images(self._tokens, digests, self._report_progress)
             await asyncio.to_thread(self._replay_turn)
             restore: Message | None = self._start
             while restore is not None and not self._is_closing:
@@ -79,11 +90,16 @@ class Sequence:
         self._rank.token_count -= self._start_length
         if self._error is None:
             return {}
-        return {"error": repr(self._error), "is_invalid_input": isinstance(self._error, VLLMClientError)}
+        if isinstance(self._error, VLLMClientError):
+            return {"error": str(self._error), "is_invalid_input": True}
+        return {"error": repr(self._error)}
+
+    def _report_progress(self) -> None:
+        self._backend.node.send_message("progress", id=self._id)
 
     def _replay_turn(self) -> None:
         output_start = self._start.get("output_start", 0)
-        self._turn = self._backend.frontend.create_turn(self._start, self._tokens[:output_start])
+        self._turn = self._backend.frontend.create_turn(self._start, self._tokens[:output_start], self._images)
         for token in self._tokens[output_start:]:
             self._turn.decode_token(token)
 
@@ -140,17 +156,32 @@ class Sequence:
         previous, self._last_repair = self._last_repair, (exportable_count, position, ends)
         return (min(ends) < block_end or lacks_snapshot) and previous != self._last_repair
 
+    async def _load_encoder_inputs(self, first_index: int) -> list[MultiModalKwargsItem]:
+        encoder_inputs = []
+        for number, image in enumerate(self._images[first_index:], first_index + 1):
+            if self._is_closing:
+                break
+            assert self._backend.images is not None
+            encoder_inputs.append(await self._backend.images.get_encoder_input(image.digest, number))
+            self._report_progress()
+        return encoder_inputs
+
     async def _start_generation(self, restore: Message) -> None:
-        backend = self._backend
+        backend, restore_position = self._backend, restore.get("restore_position", 0)
+        cached_images = [image for image in self._images if image.end <= min(restore_position, self._uncached_position)]
+        encoder_inputs = await self._load_encoder_inputs(len(cached_images))
+        if self._is_closing:
+            return
         generation = Generation(next(backend.request_numbers), (False, self._schedule.spacing))
         parameters = {
             "number": generation.number,
-            "restore_position": restore.get("restore_position", 0),
+            "restore_position": restore_position,
+            "cached_image_end": cached_images[-1].end if cached_images else 0,
             "objects": restore.get("objects", []),
             "spacing": self._schedule.spacing,
             "positions": self._schedule.positions,
         }
-        request = self._turn.create_request(self._tokens, parameters)
+        request = self._turn.create_request(self._tokens, parameters, encoder_inputs)
         request.data_parallel_rank = self._rank.index
         self._generation = generation
         backend.handlers[generation.number] = self._handle_report
@@ -184,16 +215,23 @@ class Sequence:
                     raise RuntimeError(f"vLLM ended the request with {completion.finish_reason!r}; see its log")
                 generation.has_output = True
                 self._is_importing = False
-                for token in completion.token_ids:
+                for token, candidates in zip_longest(completion.token_ids, completion.logprobs or ()):
                     if not self._is_complete():
-                        self._held.append(self._turn.decode_token(token))
-                        self._tokens.append(token)
+                        self._add_token(token, candidates)
                 generation.is_over |= output.finished or self._is_complete()
                 self._send_writes(generation)
                 self._deliver_tokens()
         except Exception as error:
             self._error, self._is_closing = error, True
         self._changed.set()
+
+    def _add_token(self, token: int, candidates: LogprobsOnePosition | None) -> None:
+        fields = self._turn.decode_token(token)
+        if candidates:
+            converter = self._backend.frontend.logprobs
+            fields["logprobs"] = converter.convert_logprobs(token, candidates, self._turn.top_logprob_count)
+        self._held.append(fields)
+        self._tokens.append(token)
 
     def _is_complete(self) -> bool:
         return self._turn.is_finished or len(self._tokens) >= self._backend.info["max_context_tokens"]
@@ -224,10 +262,11 @@ class Sequence:
                 generation.early_writes.extend(Write(*fields) for fields in report["writes"])
                 self._send_writes(generation)
             case "progress":
-                self._backend.node.send_message("progress", id=self._id)
+                self._report_progress()
             case "idle":
                 generation.is_idle, _ = generation.controls
             case "evicted":
+                self._uncached_position = report.get("uncached_position", self._uncached_position)
                 generation.is_over = True
                 self._changed.set()
             case "released":

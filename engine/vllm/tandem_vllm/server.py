@@ -22,6 +22,7 @@ from vllm.v1.metrics.prometheus import get_prometheus_registry
 
 from .backend import Backend
 from .frontend import Frontend
+from .images import ImageLoader, supports_images
 from .info import describe_engine
 from .messages import Connection, Message, encode_tokens
 from .prompt import PromptRenderer
@@ -57,6 +58,8 @@ class Server:
                     self._tasks.create_task(self._run_sequence(message["id"]))
                 case "write_done":
                     self._backend.complete_write(message)
+                case "image" if self._backend.images:
+                    self._backend.images.complete_read(message)
                 case "allow" | "close" | "located" if message["id"] in self._sequences:
                     self._sequences[message["id"]].handle_command(message)
 
@@ -68,20 +71,28 @@ class Server:
         self._node.send_message("closed", id=sequence_id, **fields)
 
     async def _answer_render(self, request: Message) -> None:
-        fields = await asyncio.get_running_loop().run_in_executor(self._render_thread, self._render_input, request)
-        self._node.send_message("rendered", id=request["id"], **fields)
-
-    def _render_input(self, request: Message) -> Message:
+        loop = asyncio.get_running_loop()
         try:
-            # Invalid parameters must fail here: at a start, they would count as a failure of the engine.
-            self._backend.frontend.create_turn(request, [0])
-            tokens = self._prompts.render_prompt(request)
-            if not tokens and not request.get("is_continuation"):
-                raise ValueError("the prompt is empty")
+            tokens, digests = await loop.run_in_executor(self._render_thread, self._render_input, request)
+            if digests:
+                assert self._backend.images is not None
+                rendered, tokens = tokens, await self._backend.images.insert_images(tokens, digests)
+                self._prompts.check_control_tokens(rendered, tokens)
+            fields: Message = {"tokens": encode_tokens(tokens)}
         except Exception as error:
             is_invalid_input = isinstance(error, ValueError | RecursionError | VLLMClientError)
-            return {"error": str(error) or repr(error), "is_invalid_input": is_invalid_input}
-        return {"tokens": encode_tokens(tokens)}
+            fields = {"error": str(error) or repr(error), "is_invalid_input": is_invalid_input}
+        self._node.send_message("rendered", id=request["id"], **fields)
+
+    def _render_input(self, request: Message) -> tuple[list[int], list[str]]:
+        """Return the template's tokens, and the digest of each image in their order."""
+        # Invalid parameters must fail here: at a start, they would count as a failure of the engine.
+        self._backend.frontend.create_turn(request, [0])
+        tokens = self._prompts.render_prompt(request)
+        if not tokens and not request.get("is_continuation"):
+            raise ValueError("the prompt is empty")
+        messages = (json.loads(request["messages"]) if request.get("images") else None) or []
+        return tokens, [image["digest"] for message in messages for image in message.get("images", [])]
 
 
 def create_frontend(engine: AsyncLLM, arguments: Namespace) -> Frontend:
@@ -130,7 +141,11 @@ async def run_engine(node: Connection, arguments: Namespace) -> None:
     parallel = config.parallel_config
     ranks = await listener.accept_ranks(parallel.data_parallel_size, parallel.world_size_across_dp)
     info = describe_engine(config, ranks, models, engine.get_tokenizer().get_vocab(), arguments.exact)
-    backend = Backend(node, engine, frontend, ranks, info)
+    images = None
+    if supports_images(engine.renderer):
+        engine.renderer._join_mm_warmup()
+        images, info["vision_models"] = ImageLoader(node, engine.renderer), info["models"]
+    backend = Backend(node, engine, frontend, images, ranks, info)
     prompts = PromptRenderer(engine.renderer, config.model_config.get_vocab_size())
 
     async def send_heartbeat() -> None:

@@ -1,10 +1,12 @@
 """Conversion of a turn's tokens to text, reasoning and tool calls."""
 
 import copy
-from collections.abc import Callable
+from collections.abc import Callable, Sequence
+from dataclasses import replace
 from enum import IntEnum
 
 from vllm.entrypoints.openai.chat_completion.protocol import ChatCompletionRequest
+from vllm.multimodal.inputs import MultiModalKwargsItem
 from vllm.parser.abstract_parser import Parser
 from vllm.sampling_params import RequestOutputKind
 from vllm.v1.engine import EngineCoreRequest
@@ -50,11 +52,21 @@ class Turn:
         self._released_text = ""
         # Whether the last token ends the turn, also by max_tokens.
         self.is_finished = False
+        self.top_logprob_count = chat_request.top_logprobs or 0
 
-    def create_request(self, tokens: list[int], parameters: Message) -> EngineCoreRequest:
-        """Return a request that continues after tokens, which start with the prompt. NodeScheduler gets parameters."""
+    def create_request(
+        self, tokens: list[int], parameters: Message, encoder_inputs: Sequence[MultiModalKwargsItem] = ()
+    ) -> EngineCoreRequest:
+        """Return a request that continues after tokens, which start with the prompt. NodeScheduler gets parameters.
+
+        encoder_inputs are those of the prompt's last images. The other images' tokens must be in the cache.
+        """
         request = copy.copy(self._core_request)
         assert request.prompt_token_ids is not None and request.sampling_params is not None
+        if features := request.mm_features:
+            cached_count = len(features) - len(encoder_inputs)
+            pairs = zip(features[cached_count:], encoder_inputs, strict=True)
+            request.mm_features = features[:cached_count] + [replace(feature, data=data) for feature, data in pairs]
         output = tokens[len(request.prompt_token_ids) :]
         sampling = request.sampling_params = copy.copy(request.sampling_params)
         sampling.extra_args = {"kv_transfer_params": {"tandem": parameters | {"output": output}}}
@@ -64,6 +76,8 @@ class Turn:
             sampling.max_tokens, sampling.structured_outputs = len(output) + 1, None
         elif len(output) < self._max_tokens:
             sampling.max_tokens = self._max_tokens
+        # vLLM's scheduler drops any other request without a reply.
+        sampling.min_tokens = min(sampling.min_tokens, sampling.max_tokens or sampling.min_tokens)
         return request
 
     def decode_token(self, token: int) -> Message:

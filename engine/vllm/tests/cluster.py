@@ -17,8 +17,8 @@ from common import ENGINE_COMMAND, TANDEM
 PROMISED_PAUSE_SECONDS = 3
 
 
-def create_openai_client(url: str) -> openai.OpenAI:
-    return openai.OpenAI(base_url=f"{url}/v1", api_key="unused", max_retries=0, timeout=60)
+def create_openai_client(url: str, key: str = "unused") -> openai.OpenAI:
+    return openai.OpenAI(base_url=f"{url}/v1", api_key=key, max_retries=0, timeout=60)
 
 
 def wait_until(condition: Callable[[], object], timeout_seconds: float = 600) -> None:
@@ -28,8 +28,9 @@ def wait_until(condition: Callable[[], object], timeout_seconds: float = 600) ->
         time.sleep(0.1)
 
 
-def fetch_text(url: str) -> str:
-    with urllib.request.urlopen(url, timeout=60) as response:
+def fetch_text(url: str, key: str = "unused") -> str:
+    request = urllib.request.Request(url, headers={"Authorization": f"Bearer {key}"})
+    with urllib.request.urlopen(request, timeout=60) as response:
         return str(response.read().decode())
 
 
@@ -42,15 +43,15 @@ class Cluster:
         self.url: str = manifest["gateways"][0]["url"]
         self.nodes: list[dict[str, Any]] = manifest["nodes"]
 
-    def get_session(self, session_id: str) -> dict[str, Any]:
-        return dict(json.loads(fetch_text(f"{self.url}/v1/sessions/{session_id}")))
+    def get_session(self, session_id: str, key: str = "unused") -> dict[str, Any]:
+        return dict(json.loads(fetch_text(f"{self.url}/v1/sessions/{session_id}", key)))
 
     def sum_metric(self, name: str) -> float:
         texts = [fetch_text(node["admin_url"] + "/metrics") for node in self.nodes]
         return sum(float(value) for text in texts for value in re.findall(rf"^{name} (\S+)$", text, re.MULTILINE))
 
-    def find_owner(self, session_id: str) -> dict[str, Any]:
-        name = self.get_session(session_id)["owner"]
+    def find_owner(self, session_id: str, key: str = "unused") -> dict[str, Any]:
+        name = self.get_session(session_id, key)["owner"]
         return next(node for node in self.nodes if node["name"] == name)
 
 

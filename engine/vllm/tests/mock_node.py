@@ -8,7 +8,7 @@ import subprocess
 import tempfile
 import time
 from collections.abc import Callable, Iterator
-from contextlib import contextmanager
+from contextlib import contextmanager, suppress
 from dataclasses import dataclass, field, replace
 from typing import IO, Any
 
@@ -63,6 +63,9 @@ class MockNode:
         self._block_memory = block_memory
         self._offsets: dict[bytes, int] = {}
         self._sequences: list[MockSequence] = []
+        # The files by their digests, and the digests that the engine has read.
+        self.images: dict[str, bytes] = {}
+        self.read_digests: list[str] = []
         self.info: Message = self._receive_message()["info"]
         self.groups = [Group(group["tokens_per_object"], group["window_object_count"]) for group in self.info["groups"]]
         self.restore_interval = compute_restore_interval(self.groups)
@@ -76,6 +79,10 @@ class MockNode:
         size = int.from_bytes(self._reader.read(4), "little")
         assert size, "the engine has exited"
         message: Message = cbor2.loads(self._reader.read(size))
+        if message["type"] == "read_image":
+            self.read_digests.append(message["digest"])
+            self._send_message("image", digest=message["digest"], data=self.images[message["digest"]])
+            return self._receive_message()
         return message
 
     def _handle_message(self, message: Message) -> None:
@@ -102,6 +109,17 @@ class MockNode:
                     self.withheld_replies.append(message)
             case "locate":
                 self._send_message("located", id=sequence.id, **self._describe_objects(sequence))
+
+    def count_further_heartbeats(self) -> int:
+        """Discard the messages that have arrived. Then read until the engine exits, or has sent two heartbeats."""
+        with suppress(BlockingIOError, ConnectionResetError):
+            while self._connection.recv(1 << 16, socket.MSG_DONTWAIT):
+                pass
+        received = b""
+        with suppress(ConnectionResetError):
+            while received.count(b"heartbeat") < 2 and (data := self._connection.recv(1 << 16)):
+                received += data
+        return received.count(b"heartbeat")
 
     def release_replies(self) -> None:
         for write in self.withheld_replies or []:
@@ -147,7 +165,7 @@ class MockNode:
         return {"restore_position": position, "objects": objects}
 
     def wait_until(self, condition: Callable[[], bool]) -> None:
-        deadline = time.monotonic() + 120
+        deadline = time.monotonic() + 600
         while not condition():
             assert time.monotonic() < deadline
             if (message := self._receive_message())["type"] != "heartbeat":
@@ -155,7 +173,7 @@ class MockNode:
 
     def render_input(self, parameters: Message, messages: list[Message] | None = None, **fields: object) -> Message:
         encoded = {"parameters": json.dumps(parameters).encode(), "messages": json.dumps(messages).encode()}
-        self._send_message("render", id=1, model=self.info["models"][0], **encoded, **fields)
+        self._send_message("render", id=1, model=self.info["models"][0], images=list(self.images), **encoded, **fields)
         while (reply := self._receive_message())["type"] != "rendered":
             assert reply["type"] == "heartbeat"
         return reply | {"tokens": decode_tokens(reply.get("tokens", b""))}
@@ -187,6 +205,7 @@ class MockNode:
             parameters=json.dumps(sequence.parameters).encode(),
             seed=7,
             tokens=encode_tokens(sequence.list_tokens()),
+            images=list(self.images),
             output_start=len(sequence.prompt),
             **self._describe_objects(sequence),
             # With a scope of its own, a sequence finds nothing in vLLM's prefix cache.

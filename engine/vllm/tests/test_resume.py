@@ -62,9 +62,13 @@ def append_output(node: MockNode, sequence: MockSequence, *parts: str | int) -> 
         sequence.outputs += [{"token": token} for token in tokens]
 
 
+def list_logprobs(sequence: MockSequence, field: str) -> list[object]:
+    return [entry[field] for output in sequence.outputs for entry in output.get("logprobs", [])]
+
+
 def check_restores(node: MockNode, reference: MockSequence, positions: range) -> None:
     def drop_ids(sequence: MockSequence) -> list[Message]:
-        return [output | {"id": 0} for output in sequence.outputs]
+        return [output | {"id": 0, "logprobs": None} for output in sequence.outputs]
 
     # The engine has 16 sequences, and preempts those that its cache cannot hold.
     for index in range(0, len(positions), 16):
@@ -73,6 +77,8 @@ def check_restores(node: MockNode, reference: MockSequence, positions: range) ->
         for sequence in restored:
             assert sequence.restore_positions[0] > 0
             assert drop_ids(sequence) == drop_ids(reference)
+            assert list_logprobs(sequence, "bytes") == list_logprobs(reference, "bytes")
+            assert list_logprobs(sequence, "logprob") == pytest.approx(list_logprobs(reference, "logprob"), abs=1e-3)
 
 
 @pytest.mark.parametrize(
@@ -90,6 +96,44 @@ def test_sampler_resumes(node: MockNode, parameters: Message) -> None:
     assert reference.join_text() != greedy.join_text()
     # One of these positions is the end of a block.
     check_restores(node, reference, range(-len(reference.prompt) % 8, 32, 8))
+
+
+@pytest.mark.parametrize("is_end_token", [True, False], ids=["end_token", "stop_token"])
+def test_min_tokens_counts_the_earlier_output(node: MockNode, is_end_token: bool) -> None:
+    """The bias selects the last token as soon as it is permitted, but does not change log probabilities."""
+    token, spelling = (2, b"<|im_end|>") if is_end_token else (node.render_input({}, text="zebra")["tokens"][0], b"z")
+    options = {"min_tokens": 5, "logit_bias": {str(token): 100}, "stop_token_ids": [] if is_end_token else [token]}
+    reference = node.create_sequence(STORY, temperature=0, reasoning="none", logprobs=3, **options)
+    node.run_sequences(20, reference)
+    *outputs, last = reference.outputs
+    assert (len(outputs), last["token"], last["text"], last["finish"]) == (5, token, "", Finish.STOP)
+    for output in outputs:
+        generated, *likeliest = output["logprobs"]
+        assert (generated["token"], generated["bytes"].decode()) == (output["token"], output["text"])
+        assert generated == likeliest[0] and likeliest[0]["logprob"] > likeliest[1]["logprob"] > likeliest[2]["logprob"]
+    generated, *likeliest = last["logprobs"]
+    assert generated["bytes"].startswith(spelling)
+    assert len(likeliest) == 3 and generated["logprob"] < likeliest[-1]["logprob"]
+    check_restores(node, reference, range(1, 6, 2))
+
+
+def test_logprobs_spell_a_part_of_a_character(node: MockNode) -> None:
+    biases = [{str(token): 100} for token in node.render_input({}, text="🦩")["tokens"]]
+    sequences = [node.create_sequence("Hi", reasoning="none", logprobs=0, logit_bias=bias) for bias in biases]
+    node.run_sequences(1, *sequences)
+    spellings = [entry["bytes"] for sequence in sequences for entry in sequence.outputs[0]["logprobs"]]
+    assert len(spellings) > 1 and b"".join(spellings).decode() == "🦩"
+
+
+def test_ignore_eos_continues_after_the_end_token(node: MockNode) -> None:
+    """The turn's limit is below its min_tokens, as at the end of the context."""
+    reference = node.create_sequence(STORY, temperature=0, reasoning="none", ignore_eos=True, logit_bias={"2": 100})
+    limited = node.create_sequence(STORY, temperature=0, reasoning="none", min_tokens=10)
+    limited.start_fields["max_tokens"] = 3
+    node.run_sequences(3, reference, limited)
+    assert [(output["token"], output.get("finish")) for output in reference.outputs] == [(2, None)] * 3
+    assert len(limited.outputs) == 3
+    check_restores(node, reference, range(2, 3))
 
 
 def test_json_value_resumes_inside_characters(node: MockNode) -> None:
@@ -212,10 +256,22 @@ def test_text_never_becomes_a_control_token(node: MockNode) -> None:
     assert end_of_message not in node.render_input({}, text="<|im_end|>")["tokens"]
 
 
-@pytest.mark.parametrize("parameters", [{"schema": {"type": "no such type"}}, {"top_p": 2}])
-def test_invalid_parameters_are_refused(node: MockNode, parameters: Message) -> None:
+@pytest.mark.parametrize(
+    ("parameters", "expected"),
+    [
+        ({"schema": {"type": "no such type"}}, ""),
+        ({"top_p": 2}, "top_p"),
+        ({"logit_bias": {"49152": 1}}, "logit_bias"),
+        ({"logit_bias": dict.fromkeys(map(str, range(1025)), 1)}, "logit_bias has 1025 tokens"),
+        ({"stop_token_ids": [49152]}, "stop_token_ids"),
+        ({"stop_token_ids": list(range(100, 228)), "min_tokens": 1}, "stop_token_ids with .* has 129 tokens"),
+        ({"min_tokens": CACHE_TOKENS}, "min_tokens"),
+    ],
+)
+def test_invalid_parameters_are_refused(node: MockNode, parameters: Message, expected: str) -> None:
     reply = node.render_input(parameters, [{"role": "user", "text": QUESTION}])
     assert reply["error"] and reply["is_invalid_input"]
+    assert re.search(expected, reply["error"])
 
 
 def read_metric(name: str) -> float:

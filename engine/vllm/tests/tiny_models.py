@@ -1,6 +1,7 @@
 """Writes tiny random-weight models, without any download."""
 
 import json
+from collections.abc import Sequence
 from pathlib import Path
 from typing import Any
 
@@ -50,14 +51,16 @@ GATED_DELTA_NET: dict[str, Any] = DENSE | {
 }
 
 
-def create_tokenizer() -> transformers.PreTrainedTokenizerFast:
+def create_tokenizer(
+    control_tokens: Sequence[str] = (), text_tokens: Sequence[str] = ()
+) -> transformers.PreTrainedTokenizerFast:
     """Return a byte-level tokenizer. Its small vocabulary makes sampling fast in Triton's interpreter."""
     alphabet = sorted(pre_tokenizers.ByteLevel.alphabet())
     tokenizer = Tokenizer(models.BPE({character: index for index, character in enumerate(alphabet)}, []))
     tokenizer.pre_tokenizer = pre_tokenizers.ByteLevel(add_prefix_space=False)
     tokenizer.decoder = decoders.ByteLevel()
-    tokenizer.add_special_tokens(["<|im_start|>", "<|im_end|>"])
-    tokenizer.add_tokens(["<think>", "</think>", "<tool_call>", "</tool_call>"])
+    tokenizer.add_special_tokens(["<|im_start|>", "<|im_end|>", *control_tokens])
+    tokenizer.add_tokens(["<think>", "</think>", "<tool_call>", "</tool_call>", *text_tokens])
     tokenizer.add_tokens([f"<unused{index}>" for index in range(VOCABULARY_SIZE - tokenizer.get_vocab_size())])
     return transformers.PreTrainedTokenizerFast(
         tokenizer_object=tokenizer, eos_token="<|im_end|>", chat_template=CHAT_TEMPLATE
@@ -68,10 +71,12 @@ def create_matrix(row_count: int, column_count: int) -> torch.Tensor:
     return torch.randn(row_count, column_count) / float(column_count**0.5)
 
 
-def write_model(directory: Path, config: transformers.PreTrainedConfig) -> None:
+def write_model(
+    directory: Path, config: transformers.PreTrainedConfig, loader: Any = transformers.AutoModelForCausalLM
+) -> None:
     """Write weights of unit gain. With the default initialization, the output hardly depends on the cache."""
     torch.manual_seed(0)
-    model = transformers.AutoModelForCausalLM.from_config(config)
+    model = loader.from_config(config)
     for name, parameter in model.named_parameters():
         if parameter.dim() >= 2:
             parameter.data.normal_(std=parameter.shape[-1] ** -0.5)

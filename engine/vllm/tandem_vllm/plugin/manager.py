@@ -22,6 +22,8 @@ class RequestState:
     objects: list[Message]
     restorable_indexes: list[range]
     selection: ExportSelection
+    # The request has no encoder's inputs for the images up to this position.
+    cached_image_end: int
     # The jobs in flight, by their first key. Messages about them must keep this order.
     jobs: dict[OffloadKey, list[Write]] = field(default_factory=dict)
     finished_jobs: set[OffloadKey] = field(default_factory=set)

@@ -87,7 +87,9 @@ class NodeScheduler(Scheduler):
         indexes = list_restorable_indexes(start, self._manager.groups)
         next_indexes = [group_indexes.stop for group_indexes in indexes]
         selection = ExportSelection(self._manager.groups, next_indexes, restore_position, schedule)
-        self._manager.states[request.request_id] = RequestState(start["number"], start["objects"], indexes, selection)
+        self._manager.states[request.request_id] = RequestState(
+            start["number"], start["objects"], indexes, selection, start.get("cached_image_end", 0)
+        )
         super().add_request(request)
 
     def _free_request(self, request: Request, *arguments: Any, **options: Any) -> Any:
@@ -114,12 +116,26 @@ class NodeScheduler(Scheduler):
             return False
         return is_ready
 
+    def _try_schedule_encoder_inputs(
+        self, request: Request, num_computed_tokens: int, num_new_tokens: int, *arguments: Any, **options: Any
+    ) -> Any:
+        """vLLM computes some restored tokens again, as for a drafter. The first process then adds their images."""
+        if num_computed_tokens < self._manager.states[request.request_id].cached_image_end:
+            self._report_request("evicted", request.request_id, uncached_position=num_computed_tokens)
+            num_new_tokens = 0
+        return super()._try_schedule_encoder_inputs(request, num_computed_tokens, num_new_tokens, *arguments, **options)
+
     def _effective_long_prefill_threshold(self, num_eligible_reqs: int) -> int:
         """vLLM gives a step's whole budget to the oldest prefill, so a takeover would wait until that has ended."""
         demands = [request.num_tokens - request.num_computed_tokens for request in self.requests.values()]
         share = compute_fair_share(demands, self.max_num_scheduled_tokens)
         # vLLM rounds a smaller part of a prefill down to nothing.
         share = max(share, self.prefill_chunk_alignment, self.block_size if self.need_mamba_block_aligned_split else 0)
+        if self.scheduler_config.disable_chunked_mm_input:
+            # So it does with a part of an image, for a model such as Gemma 3 whose attention there is bidirectional.
+            features = [feature for request in self.requests.values() for feature in request.mm_features]
+            image_length = max((feature.mm_position.length for feature in features), default=0)
+            share = max(share, image_length + self.num_prefill_lookahead)
         return min(share, super()._effective_long_prefill_threshold(num_eligible_reqs) or share)
 
     def _apply_messages(self) -> None:
@@ -135,8 +151,8 @@ class NodeScheduler(Scheduler):
                 else:
                     self._pause_times.pop(request.request_id, None)
 
-    def _report_request(self, message_type: str, request_id: str) -> None:
-        self._channel.queue_message(message_type, number=self._manager.states[request_id].number)
+    def _report_request(self, message_type: str, request_id: str, **fields: object) -> None:
+        self._channel.queue_message(message_type, number=self._manager.states[request_id].number, **fields)
 
     def _is_idle(self, request_id: str) -> bool:
         return not self.requests[request_id].num_output_placeholders and not self._manager.states[request_id].jobs
