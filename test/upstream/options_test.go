@@ -62,10 +62,9 @@ func (o optionTest) checkLengthOptions(isRaw bool) {
 		whole := o.generateRest(request, nil)
 		for _, count := range []int{0, 2, minTokens} {
 			rest := o.generateRest(request, whole.Tokens[:min(count, len(whole.Tokens))])
-			var actual output
-			if actual.addChunk(rest); slices.Index(rest.Tokens, token) != minTokens-count || len(rest.Tokens) != minTokens-count+1 ||
-				rest.Finish != engine.FinishStop || strings.Contains(actual.Reasoning+actual.Text, stopText) {
-				o.t.Errorf("after %d tokens, got %v with finish %d and %+v, expected token %d to end the turn after %d", count, rest.Tokens, rest.Finish, actual, token, minTokens)
+			if actual := joinOutput(rest); slices.Index(rest.Tokens, token) != minTokens-count || len(rest.Tokens) != minTokens-count+1 ||
+				rest.Finish != engine.FinishStop || strings.Contains(actual, stopText) {
+				o.t.Errorf("after %d tokens, got %v with finish %d and %q, expected token %d to end the turn after %d", count, rest.Tokens, rest.Finish, actual, token, minTokens)
 			}
 		}
 	}
@@ -109,6 +108,12 @@ func (o optionTest) checkLogprobs(input engine.Input, maxTokens int) upstream.Ch
 		}
 	}
 	return whole
+}
+
+func joinOutput(turn upstream.Chunk) string {
+	var joined output
+	joined.addChunk(turn)
+	return joined.Reasoning + joined.Text
 }
 
 func joinSpellings(turn upstream.Chunk) (text string) {

@@ -12,6 +12,9 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/google/go-cmp/cmp"
+	"github.com/google/go-cmp/cmp/cmpopts"
+
 	"github.com/caldera-inference/tandem/engine"
 	"github.com/caldera-inference/tandem/internal/upstream"
 	"github.com/caldera-inference/tandem/internal/upstream/chat"
@@ -41,6 +44,36 @@ func newImageInput(text string, images ...engine.Image) engine.Input {
 	return input
 }
 
+// fetchChatLogprobs uses the server's own API.
+func fetchChatLogprobs(t *testing.T, client *upstream.Client, input engine.Input, maxTokens int) (values []float32, promptTokens int) {
+	body := chat.NewRequest(modelName, input.Parameters, nil, input.Messages...)
+	chat.AddImages(body, input.Messages, chat.EncodeImages(input.Images))
+	maps.Copy(body, chat.NewSamplingOptions(input.Parameters, 0, maxTokens))
+	body["logprobs"] = true
+	var response struct {
+		Choices [1]struct {
+			Logprobs struct {
+				Content []struct {
+					Value float32 `json:"logprob"`
+				} `json:"content"`
+			} `json:"logprobs"`
+		} `json:"choices"`
+		Usage tokenCounts `json:"usage"`
+	}
+	mustSucceed(t, client.PostJSON(t.Context(), "/v1/chat/completions", body, &response))
+	for _, entry := range response.Choices[0].Logprobs.Content {
+		values = append(values, entry.Value)
+	}
+	return values, response.Usage.PromptTokens
+}
+
+func listLogprobValues(turn upstream.Chunk) (values []float32) {
+	for _, row := range turn.Logprobs {
+		values = append(values, row[0].Value)
+	}
+	return values
+}
+
 // In float32, rounding does not change the continuations of this model.
 func TestStockVisionServer(t *testing.T) {
 	const maxTokens = 8
@@ -57,26 +90,25 @@ func TestStockVisionServer(t *testing.T) {
 
 	first, second := createImage(t, 1), createImage(t, 2)
 	var prompts [][]uint32
-	var texts []string
+	var answers [][]float32
+	approximately := cmpopts.EquateApprox(0, 1e-3)
 	for _, input := range []engine.Input{newImageInput("é", first, second, first), newImageInput("é", second, first, first)} {
-		body := chat.NewRequest(modelName, input.Parameters, nil, input.Messages...)
-		chat.AddImages(body, input.Messages, chat.EncodeImages(input.Images))
-		maps.Copy(body, chat.NewSamplingOptions(input.Parameters, 0, maxTokens))
-		direct, err := readCompletion(t.Context(), client, body)
-		mustSucceed(t, err)
+		expected, promptTokens := fetchChatLogprobs(t, client, input, maxTokens)
+		input.Parameters.Logprobs = new(0)
 		request := o.createRequest(input, maxTokens)
 		whole := o.generateRest(request, nil)
-		if string(whole.Text) != direct.Output.Text || request.OutputStart != direct.Usage.PromptTokens {
-			t.Fatalf("got %q after %d tokens, expected the server's %+v", whole.Text, request.OutputStart, direct)
+		if actual := listLogprobValues(whole); len(actual) != maxTokens || !cmp.Equal(actual, expected, approximately) || request.OutputStart != promptTokens {
+			t.Fatalf("got %v after %d tokens, expected the server's %v after %d", actual, request.OutputStart, expected, promptTokens)
 		}
 		// Each token is one character.
-		if rest := o.generateRest(request, whole.Tokens[:3]); !bytes.Equal(rest.Text, whole.Text[3:]) {
-			t.Errorf("the continuation is %q, expected the end of %q", rest.Text, whole.Text)
+		rest := o.generateRest(request, whole.Tokens[:3])
+		if actual := listLogprobValues(rest); !cmp.Equal(actual, expected[3:], approximately) || joinOutput(rest) != joinOutput(whole)[3:] {
+			t.Errorf("the continuation is %q with %v, expected the end of %q with %v", joinOutput(rest), actual, joinOutput(whole), expected)
 		}
-		prompts, texts = append(prompts, request.Tokens), append(texts, string(whole.Text))
+		prompts, answers = append(prompts, request.Tokens), append(answers, expected)
 	}
-	if slices.Equal(prompts[0], prompts[1]) || texts[0] == texts[1] {
-		t.Errorf("other images of equal size give the same tokens or answer: %v, %q", prompts, texts)
+	if slices.Equal(prompts[0], prompts[1]) || cmp.Equal(answers[0], answers[1], approximately) {
+		t.Errorf("other images of equal size give the same tokens, or the same log probabilities %v", answers)
 	}
 
 	const markText = "<|image_pad|>"

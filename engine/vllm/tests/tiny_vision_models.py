@@ -1,7 +1,8 @@
-"""Writes tiny random-weight models that take images, and such images."""
+"""Writes tiny random-weight models that take images, and such images. As a program, it writes Qwen3-VL."""
 
 import io
 import random
+import sys
 from pathlib import Path
 from typing import Any
 
@@ -75,3 +76,7 @@ def write_gemma3_vision(directory: Path) -> None:
         chat_template=create_template("<start_of_image>"),
         image_seq_length=64,
     ).save_pretrained(directory)
+
+
+if __name__ == "__main__":
+    write_qwen3_vl(Path(sys.argv[1]))

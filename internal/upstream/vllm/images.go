@@ -7,9 +7,11 @@ import (
 	"fmt"
 	"image"
 	"image/png"
+	"net/http"
 	"slices"
 
 	"github.com/caldera-inference/tandem/engine"
+	"github.com/caldera-inference/tandem/internal/upstream"
 	"github.com/caldera-inference/tandem/internal/upstream/chat"
 )
 
@@ -57,8 +59,9 @@ func (d *driver) probeImageMark(ctx context.Context, model string) (*imageMark, 
 	return &mark, nil
 }
 
+// ignoreRefusal also ignores status 500, so that a model whose template fails on images can serve text.
 func ignoreRefusal(err error) error {
-	if errors.Is(err, engine.ErrInvalidInput) {
+	if status, _ := errors.AsType[*upstream.StatusError](err); status != nil && status.Status <= http.StatusInternalServerError {
 		return nil
 	}
 	return err
