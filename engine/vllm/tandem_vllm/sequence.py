@@ -7,7 +7,7 @@ from collections import deque
 from contextlib import suppress
 from itertools import zip_longest
 
-from vllm.exceptions import VLLMClientError
+from vllm.exceptions import VLLMClientError, VLLMValidationError
 from vllm.logprobs import LogprobsOnePosition
 from vllm.multimodal.inputs import MultiModalKwargsItem
 from vllm.outputs import RequestOutput
@@ -211,6 +211,8 @@ class Sequence:
                 output = await outputs.get()
                 assert isinstance(output, RequestOutput)
                 completion = output.outputs[0]
+                if completion.finish_reason == "error" and self._turn.has_stop_tokens_in_grammar():
+                    raise VLLMValidationError("the requested format needs a token that is among stop_token_ids")
                 if completion.finish_reason in ("error", "abort"):
                     raise RuntimeError(f"vLLM ended the request with {completion.finish_reason!r}; see its log")
                 generation.has_output = True

@@ -114,9 +114,11 @@ def create_frontend(engine: AsyncLLM, arguments: Namespace) -> Frontend:
 async def warm_up_rank(backend: Backend, rank_index: int) -> None:
     """Run a first request with a grammar. Indexing the vocabulary would otherwise delay a takeover."""
     start = {"model": backend.info["models"][0], "parameters": json.dumps({"schema": {"type": "object"}})}
-    turn = backend.frontend.create_turn(start | {"max_tokens": 2}, [0])
+    # The CPU's kernel for Qwen3.5 fails on a prompt of one token.
+    prompt = [0, 0]
+    turn = backend.frontend.create_turn(start | {"max_tokens": 2}, prompt)
     parameters = {"number": -1, "restore_position": 0, "objects": [], "spacing": 0, "positions": []}
-    request = turn.create_request([0], parameters)
+    request = turn.create_request(prompt, parameters)
     request.data_parallel_rank = rank_index
     outputs = await backend.engine.add_request(request.request_id, request, request.params)
     while not (await outputs.get()).finished:

@@ -54,6 +54,11 @@ class Turn:
         self.is_finished = False
         self.top_logprob_count = chat_request.top_logprobs or 0
 
+    def has_stop_tokens_in_grammar(self) -> bool:
+        """vLLM excludes them until the grammar is complete, and fails the request if no other token continues that."""
+        sampling = self._core_request.sampling_params
+        return bool(self._chat_request.stop_token_ids and sampling and sampling.structured_outputs)
+
     def create_request(
         self, tokens: list[int], parameters: Message, encoder_inputs: Sequence[MultiModalKwargsItem] = ()
     ) -> EngineCoreRequest:

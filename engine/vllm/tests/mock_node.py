@@ -38,12 +38,15 @@ class MockSequence:
     # The restore position of the start message, and of each located message.
     restore_positions: list[int] = field(default_factory=list)
     is_open: bool = False
+    may_be_refused: bool = False
+    error: str = ""
 
     def list_tokens(self) -> list[int]:
         return self.prompt + [output["token"] for output in self.outputs]
 
     def is_waiting(self) -> bool:
-        return len(self.list_tokens()) < self.limit and not (self.outputs and self.outputs[-1].get("finish"))
+        has_ended = self.error or (self.outputs and self.outputs[-1].get("finish"))
+        return len(self.list_tokens()) < self.limit and not has_ended
 
     def join_text(self) -> str:
         return "".join(output.get("text", "") for output in self.outputs)
@@ -92,7 +95,8 @@ class MockNode:
                 assert sequence.is_waiting()
                 sequence.outputs.append(message)
             case "closed":
-                assert not message.get("error")
+                assert not message.get("error") or message.get("is_invalid_input") and sequence.may_be_refused, message
+                sequence.error = message.get("error", "")
                 sequence.is_open = False
             case "write":
                 assert sequence.is_open

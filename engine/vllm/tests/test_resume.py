@@ -117,6 +117,16 @@ def test_min_tokens_counts_the_earlier_output(node: MockNode, is_end_token: bool
     check_restores(node, reference, range(1, 6, 2))
 
 
+def test_stop_token_that_the_schema_needs_is_invalid_input(node: MockNode) -> None:
+    stop_tokens = node.render_input({}, text="7")["tokens"]
+    sequence = node.create_sequence(
+        "Hi", temperature=0, reasoning="none", schema={"const": "a7"}, stop_token_ids=stop_tokens
+    )
+    sequence.may_be_refused = True
+    node.run_sequences(3, sequence)
+    assert "stop_token_ids" in sequence.error
+
+
 def test_logprobs_spell_a_part_of_a_character(node: MockNode) -> None:
     biases = [{str(token): 100} for token in node.render_input({}, text="🦩")["tokens"]]
     sequences = [node.create_sequence("Hi", reasoning="none", logprobs=0, logit_bias=bias) for bias in biases]
