@@ -67,8 +67,8 @@ class ImageLoader:
         descriptions = {digest: await self._get_description(digest, number) for number, digest in enumerate(digests, 1)}
         try:
             return await self._insert_images(prompt, digests, descriptions)
-        except PromptUpdateMismatchError as error:
-            raise ValueError(f"this model's chat template omits the images of a message: {error}") from error
+        except (PromptUpdateMismatchError, RuntimeError) as error:
+            raise ValueError(f"this model's chat template cannot place the images of a message: {error}") from error
 
     async def extract_images(
         self, tokens: list[int], digests: list[str], report_progress: Callable[[], None]

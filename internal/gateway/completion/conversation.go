@@ -85,14 +85,16 @@ func (i *Item) joinTexts(separator string) string {
 	return JoinParts(texts, separator)
 }
 
-// JoinParts puts separator between content parts that no line feed separates already.
+// JoinParts puts separator between content parts that no line feed or image separates already. A model's
+// template has its own markup around an image.
 func JoinParts(texts []string, separator string) string {
 	if len(texts) == 1 {
 		return texts[0]
 	}
+	isBoundary := func(character byte) bool { return character == '\n' || character == imageMarker[0] }
 	var joined strings.Builder
 	for _, text := range texts {
-		if joined.Len() > 0 && text != "" && text[0] != '\n' && !strings.HasSuffix(joined.String(), "\n") {
+		if joined.Len() > 0 && text != "" && !isBoundary(text[0]) && !isBoundary(joined.String()[joined.Len()-1]) {
 			joined.WriteString(separator)
 		}
 		joined.WriteString(text)

@@ -99,7 +99,7 @@ func TestEachAPIShowsImagesToModel(t *testing.T) {
 	for name := range imageForms {
 		for seed := range byte(2) { // The second file has the size of the first, whose blocks are cached.
 			file := testimage.NewPNG(imageSide, seed)
-			messages := []engine.Message{{Role: engine.RoleUser, Text: "See\n", Images: []engine.ImagePosition{{Offset: 4}}}}
+			messages := []engine.Message{{Role: engine.RoleUser, Text: "See", Images: []engine.ImagePosition{{Offset: 3}}}}
 			if strings.HasPrefix(name, "tool") {
 				messages = []engine.Message{
 					{Role: engine.RoleUser, Text: "Name a river."},
