@@ -127,8 +127,13 @@ type sourceRecord struct {
 	Metadata []byte `cbor:"5,keyasint,omitempty"`
 }
 
-// sourceVersion2 is a CBOR integer without meaning, which release 369a5d5 writes among the records.
-const sourceVersion2 = 0x02
+// These CBOR integers occur among the records, and a reader skips those that it knows.
+const (
+	// sourceVersion2 is written by release 369a5d5.
+	sourceVersion2 = 0x02
+	// sourceVersion3 precedes an item with an image file. Release 369a5d5 refuses it, and would otherwise omit the image silently.
+	sourceVersion3 = 0x03
+)
 
 var sourceDecoder, _ = cbor.DecOptions{MaxArrayElements: wire.MaxSourceSize}.DecMode() // The options are valid.
 
@@ -145,6 +150,9 @@ func encodeSource(options largeOptions, items []completion.Item, isSuffix bool) 
 		appendRecord(sourceRecord{largeOptions: largeOptions{Instructions: options.Instructions}})
 	}
 	for index := range items {
+		if completion.CountImageBytes(items[index]) > 0 {
+			buffer.WriteByte(sourceVersion3)
+		}
 		appendRecord(sourceRecord{Item: &items[index]})
 	}
 	itemsEnd = buffer.Len()
@@ -156,7 +164,7 @@ func encodeSource(options largeOptions, items []completion.Item, isSuffix bool) 
 // because the decoder keeps those that an element lacks.
 func decodeSource(source []byte) (record sourceRecord, items []completion.Item, err error) {
 	for len(source) > 0 {
-		if source[0] == sourceVersion2 {
+		if source[0] == sourceVersion2 || source[0] == sourceVersion3 {
 			source = source[1:]
 			continue
 		}
