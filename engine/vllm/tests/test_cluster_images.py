@@ -46,7 +46,7 @@ def test_images_of_equal_size_share_no_blocks(cluster: Cluster) -> None:
         )
         for seed, salt in [(1, "shared"), (2, "shared"), (2, "isolated")]
     )
-    # The template has 18 further tokens, and each image two marks. No line feed is added to the four around and between them.
+    # The template has 18 tokens, and each image two marks. Four tokens of line feeds are the processor's own.
     assert second.usage and second.usage.prompt_tokens == 18 + 3 * (IMAGE_TOKENS + 2) + 4 + 40
     assert second.usage.prompt_tokens_details and not second.usage.prompt_tokens_details.cached_tokens
     assert first.choices[0].logprobs != second.choices[0].logprobs == isolated.choices[0].logprobs
