@@ -3,7 +3,7 @@ package prefetch
 import "testing"
 
 func TestEverySliceIsAcceptedWithoutAllocation(t *testing.T) {
-	allocationCount := testing.AllocsPerRun(1, func() {
+	allocationCount := testing.AllocsPerRun(100, func() {
 		var elements [3]uint64
 		LoadObject(&elements)
 		LoadObject[uint64](nil)
