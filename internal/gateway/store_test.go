@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"net/http"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -259,8 +260,9 @@ func TestSessionOutlivesItsNodesInTheSameDirectory(t *testing.T) {
 	gatewaytest.WaitUntil(t, "the new nodes are ready", func() bool { return c.gateway.GetStats().ReadyNodes == 2 })
 	c.startTurn("a", 4, 3).expectEvents(joinEvents(events[4:]))
 	c.sendRequest("GET /v1/sessions/b", "").expectRefusal(http.StatusNotFound, "not_found")
-	gatewaytest.WaitUntil(t, "a failure is recorded", func() bool { return countFailures(c.gateway) > 0 })
-	if count := countFailures(c.gateway); count != 1 {
+	// The gateway also counts b if its deletion overtakes the read of the store which shows that it was idle.
+	gatewaytest.WaitUntil(t, "a failure is recorded", func() bool { return countFailures(c.gateway, "/running") > 0 })
+	if count := countFailures(c.gateway, "/a", "/running"); count != 1 {
 		t.Errorf("the gateway counts %d failed sessions, expected only the running one", count)
 	}
 }
@@ -457,8 +459,8 @@ func TestDeletedConversationItemsLeaveTheStore(t *testing.T) {
 	}
 }
 
-func countFailures(member *gatewaytest.Gateway) (count int) {
-	for _, event := range member.GetHistory().ListEvents(func(string) bool { return true }) {
+func countFailures(member *gatewaytest.Gateway, keys ...string) (count int) {
+	for _, event := range member.GetHistory().ListEvents(func(key string) bool { return slices.Contains(keys, key) }) {
 		if event.Kind == history.Failure {
 			count++
 		}

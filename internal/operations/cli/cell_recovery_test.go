@@ -31,49 +31,71 @@ func (f cellFixture) startStreamInCell(cellName string) (stream *client.Stream) 
 	return stream
 }
 
-// readUntilError returns the number of events before the end of stream, and its error code.
-func readUntilError(t *testing.T, stream *client.Stream) (eventCount int, code string) {
+// readEnding returns the error code or the finish reason of stream.
+func readEnding(t *testing.T, stream *client.Stream) string {
 	t.Helper()
-	for ; ; eventCount++ {
-		_, err := stream.Next()
+	for {
+		event, err := stream.Next()
 		if failure := new(client.Error); errors.As(err, &failure) {
-			return eventCount, failure.Code
+			return failure.Code
 		}
-		requireNoError(t, err)
+		if requireNoError(t, err); event.Done != nil {
+			return event.Done.FinishReason
+		}
 	}
 }
 
+// waitForOwnerLog waits until a node of cell-1 has logged the session of stream with a field that matches pattern.
+func (f cellFixture) waitForOwnerLog(stream *client.Stream, pattern string) {
+	f.t.Helper()
+	expected := regexp.MustCompile(stream.SessionID() + ".*(" + pattern + ")")
+	waitUntil(f.t, "the owner logs "+pattern, func() bool {
+		return expected.MatchString(readTextFile(f.t, f.Nodes[2].LogPath) + readTextFile(f.t, f.Nodes[3].LogPath))
+	})
+}
+
 func TestCellRemovalEndsStreams(t *testing.T) {
-	for option, logField := range map[string]string{"--force": `"cause":"session_lost"`, "--lost": `"outcome":"cancelled"`} {
-		t.Run(option, func(t *testing.T) {
-			f := startCells(t, "--abandon-timeout=1h")
-			stream := f.startStreamInCell("cell-1")
-			if option == "--lost" {
-				f.signalMembers(syscall.SIGKILL, f.Coordinators[1])
-			}
-			f.runCellCommand(0, "remove", "1", option)
-			if _, code := readUntilError(t, stream); code != "session_lost" {
-				t.Errorf("the stream ends with %s, expected session_lost", code)
-			}
-			waitUntil(t, "the owner ends the turn", func() bool {
-				logs := ""
-				for _, node := range f.Nodes[2:4] {
-					content, err := os.ReadFile(node.LogPath)
-					requireNoError(t, err)
-					logs += string(content)
-				}
-				return regexp.MustCompile(stream.SessionID() + ".*" + logField).MatchString(logs)
-			})
-			f.expectFailureCount(1)
-			// The store has the turn as lost, or the end that its owner has written since.
-			path := "sessions/" + stream.SessionID()
-			if events := f.sendRequest(0, "GET", path+"/events", ""); events.status != http.StatusGone {
-				requireContains(t, events.body, `"finish_reason":"cancelled"`)
-			}
-			f.expectStatus(http.StatusNoContent, 0, "DELETE", path, "")
-			f.expectStatus(http.StatusNotFound, 0, "GET", path, "")
-		})
+	for _, option := range []string{"--force", "--lost"} {
+		for _, hasStore := range []bool{false, true} {
+			t.Run(fmt.Sprint(option, " store=", hasStore), func(t *testing.T) { checkCellRemoval(t, option, hasStore) })
+		}
 	}
+}
+
+// The gateway cancels the turn of a stream when it learns of the removal. That can precede the owner's own
+// notice of --force, and the owner can store that end before the gateway looks for one in the store.
+func checkCellRemoval(t *testing.T, option string, hasStore bool) {
+	const lostField, cancelledField = `"cause":"session_lost"`, `"outcome":"cancelled"`
+	arguments := []string{"--abandon-timeout=1h"}
+	if !hasStore {
+		arguments = append(arguments, "--store=")
+	}
+	f := startCells(t, arguments...)
+	stream := f.startStreamInCell("cell-1")
+	if option == "--lost" {
+		f.signalMembers(syscall.SIGKILL, f.Coordinators[1])
+		f.runCellCommand(0, "remove", "1", option)
+		f.waitForOwnerLog(stream, cancelledField)
+		f.expectFailureCount(1)
+	} else {
+		closed := f.startStreamInCell("cell-1")
+		closed.Close()
+		f.runCellCommand(0, "remove", "1", option)
+		f.waitForOwnerLog(closed, lostField)
+		f.waitForOwnerLog(stream, lostField+"|"+cancelledField)
+		f.expectFailureCount(2)
+	}
+	if ending := readEnding(t, stream); ending != "session_lost" && (ending != "cancelled" || !hasStore) {
+		t.Errorf("the stream ends with %s, expected session_lost", ending)
+	}
+	path := "sessions/" + stream.SessionID()
+	if hasStore { // It has the turn as lost, or the end that its owner has written since.
+		if events := f.sendRequest(0, "GET", path+"/events", ""); events.status != http.StatusGone {
+			requireContains(t, events.body, `"finish_reason":"cancelled"`)
+		}
+		f.expectStatus(http.StatusNoContent, 0, "DELETE", path, "")
+	}
+	f.expectStatus(http.StatusNotFound, 0, "GET", path, "")
 }
 
 func TestForcedRemovalLosesNoIdleStoredSession(t *testing.T) {
@@ -99,7 +121,12 @@ func TestForcedRemovalLosesNoIdleStoredSession(t *testing.T) {
 
 func (f cellFixture) expectFailureCount(expected int) {
 	f.t.Helper()
-	if count := f.fetchOverview().EventTotals[history.Failure].Count; count != expected {
+	count := 0
+	waitUntil(f.t, "the status counts a failed session", func() bool {
+		count = f.fetchOverview().EventTotals[history.Failure].Count
+		return count > 0
+	})
+	if count != expected {
 		f.t.Errorf("the status counts %d failed sessions, expected %d", count, expected)
 	}
 }
