@@ -68,6 +68,7 @@ Start with [pairing.md](pairing.md), [fencing.md](fencing.md), [core-redesign.md
 
 ## The store
 
+- [The store's code against the clouds' SDKs](store-drivers.md)
 - [A node without the store](store-unavailable-node.md)
 - [Power cuts of the store's directory](store-power-cut.md)
 - [The gateway's heap under stored sessions](store-gateway-heap.md)
@@ -76,6 +77,9 @@ Start with [pairing.md](pairing.md), [fencing.md](fencing.md), [core-redesign.md
 
 ## Engines
 
+- [Images and evaluation options on real engines](real-engine-images.md)
+- [A group of tokens is saved with one Append](token-groups.md)
+- [An upstream server's cache: who may use it, and what is billed](upstream-cache.md)
 - [Drivers for stock vLLM and SGLang](upstream-drivers.md)
 - [An engine for servers that already run](upstream-engine.md)
 - [vLLM as a stock engine with a plug-in](vllm-plugin.md)
@@ -92,6 +96,8 @@ Start with [pairing.md](pairing.md), [fencing.md](fencing.md), [core-redesign.md
 
 ## APIs and tenants
 
+- [Images](images.md)
+- [Options for evaluation and RL jobs](evaluation-options.md)
 - [The bill of a keyed turn whose client got nothing](withheld-turns.md)
 - [Billing the committed log](billing-the-log.md)
 - [The gateway normalizes conversations and validates requests once](normalized-conversations.md)
@@ -294,6 +300,7 @@ Start with [pairing.md](pairing.md), [fencing.md](fencing.md), [core-redesign.md
 - [A probe stopped the time slices](bug-probe-without-slot.md)
 - [A gateway's crash behind proxies in series](bug-proxy-chain.md)
 - [The Python example engine repeated text after a failover](bug-python-engine-repeats-text.md)
+- [`--queue-timeout` did not end an attempt in progress](bug-queue-timeout-unbounded.md)
 - [Short turns on several gateways exceeded a quota](bug-quota-on-several-gateways.md)
 - [Another client's read started a turn that was then billed twice](bug-read-starts-unanswered-turn.md)
 - [A silent gateway's turns outlasted their timeout by 4 s](bug-reader-timeout-starts-late.md)
@@ -325,7 +332,9 @@ Start with [pairing.md](pairing.md), [fencing.md](fencing.md), [core-redesign.md
 - [The retry of a response could get 503 for as long as its session lasted](bug-retry-of-removed-weights-never-ends.md)
 - [Requests reached a later session with the same ID](bug-reused-ids.md)
 - [A rollout of weights collected all turns on the last two old nodes](bug-rollout-ends-turns.md)
+- [Tokens that ran ahead of a cancelled turn's claim were free](bug-run-ahead-tokens-unbilled.md)
 - [A saturated gateway stopped all of its streams](bug-saturated-gateway.md)
+- [A saturated link starved repair](bug-saturated-link-starves-repair.md)
 - [One schema stalled an engine](bug-schema-stalls-engine.md)
 - [A known issue's script starved its own scenario](bug-script-starves-itself.md)
 - [Second buddies took the memory that sole survivors needed](bug-second-buddies-fill-memory.md)
