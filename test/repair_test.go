@@ -59,11 +59,15 @@ func startRepair(s *harness.Scenario, session *harness.Session, members []*clust
 	return pair, s.ListOtherNodes(members[1], pair[0], pair[1])
 }
 
-// startIncompleteRepair is startRepair for a new buddy that never gets the block at blockIndex
-// from the owner. It must rebuild however late the owner fails.
+// withholdOwnersBlock keeps every copy of session from owner incomplete, however long the next steps take.
+func withholdOwnersBlock(s *harness.Scenario, session *harness.Session, owner *cluster.Member, blockIndex uint32) {
+	s.WithholdBlock(proxy.BlockID{From: owner.Name, SessionID: session.ID, Index: blockIndex})
+}
+
+// startIncompleteRepair is startRepair for a new buddy that never gets the block at blockIndex from the owner.
 func startIncompleteRepair(s *harness.Scenario, blockIndex uint32) (session *harness.Session, pair, others []*cluster.Member) {
 	session, members := startLongStream(s)
-	s.WithholdBlock(proxy.BlockID{From: members[0].Name, SessionID: session.ID, Index: blockIndex})
+	withholdOwnersBlock(s, session, members[0], blockIndex)
 	pair, others = startRepair(s, session, members)
 	return session, pair, others
 }
@@ -83,6 +87,9 @@ func TestLossDuringRepair(t *testing.T) {
 						s.Limits.ExtraPause, s.Limits.OnlyIfAllMembersFail = history.PromisedPause, true
 					}
 					session, members := startLongStream(s)
+					if needsRebuild {
+						withholdOwnersBlock(s, session, members[0], 0)
+					}
 					pair, others := startRepair(s, session, members)
 					survivors := slices.Concat(others, pair[1-roleIndex:][:1])
 					rebuiltBefore := s.SumMetric(rebuiltBlocksMetric, survivors...)
@@ -177,8 +184,13 @@ func runReturningNode(s *harness.Scenario, roleIndex int) {
 	node, pausedAt := members[roleIndex], s.Recorder.ReadClock()
 	s.Pause(node)
 	s.WaitForEvents(4, session.Turn)
-	owner := s.GetMember(session.GetStatus().Owner)
+	isMember := func(status client.Status) bool {
+		return status.Owner == node.Name || status.Standby == node.Name || slices.Contains(status.Buddies, node.Name)
+	}
+	owner := s.GetMember(session.WaitForStatus(func(status client.Status) bool { return !isMember(status) }).Owner)
 	s.Heal()
+	// The new buddy's copy, and so the scenario, could otherwise end before the node has answered a ping.
+	session.WaitForStatus(func(status client.Status) bool { return isMember(status) || s.CountSuspicions(owner, node) > 1 })
 	members = session.WaitForProtection()
 	suspicionCount := s.CountSuspicions(owner, node)
 	if slices.Index(members, node) == 1 {
@@ -191,8 +203,8 @@ func runReturningNode(s *harness.Scenario, roleIndex int) {
 		hasLeft, hasReturned := false, false
 		for _, record := range recorded.Records {
 			if record.SessionID == session.ID && record.Epoch > replacedEpoch {
-				isMember := slices.ContainsFunc(record.ListMembers(), func(id wire.MemberID) bool { return s.GetMemberByID(id) == node })
-				hasLeft, hasReturned = hasLeft || !isMember, hasReturned || hasLeft && isMember
+				isListed := slices.ContainsFunc(record.ListMembers(), func(id wire.MemberID) bool { return s.GetMemberByID(id) == node })
+				hasLeft, hasReturned = hasLeft || !isListed, hasReturned || hasLeft && isListed
 			}
 		}
 		for _, block := range recorded.ListContextBlocks() {
