@@ -68,8 +68,7 @@ check_test() {
 }
 
 check_faults() {
-	# The default of two scenarios for each core leaves no slack.
-	go test ./test -count=1 -timeout "$(compute_package_timeout)" -parallel $(($(count_cores) < 12 ? $(count_cores) * 5 / 4 : 16))
+	go test ./test -count=1 -parallel "$(count_scenario_slots)"
 }
 
 check_simulator() {
@@ -79,9 +78,8 @@ check_simulator() {
 check_namespaces() {
 	install_debian_package tc iproute2
 	install_debian_package nft nftables
-	# A process has one cluster in namespaces at a time.
-	printf '%s\n' PacketDrops 'SlowNode|InterfaceBudget' 'SplitWithBridge|ConsecutiveEtcdCuts' |
-		xargs -n 1 -P $((($(count_cores) + 1) / 2)) go test ./test -count=1 -namespaces -run
+	# These run one after another, because a burst of one fills three cores.
+	go test ./test -count=1 -namespaces -run 'PacketDrops|SlowNode|InterfaceBudget|SplitWithBridge|ConsecutiveEtcdCuts'
 }
 
 run_acceptance_tests() {

@@ -9,6 +9,12 @@ count_cores() {
 	echo $(($(nproc) > 2 ? $(nproc) : 2))
 }
 
+# count_scenario_slots prints how many clusters can run side by side. One needs two thirds of a core on average, but
+# its bursts must not keep another's nodes waiting for 120 ms. See journal/run-queue-waits.md.
+count_scenario_slots() {
+	echo $(($(count_cores) / 2))
+}
+
 # run_exclusively NAME COMMAND... keeps concurrent checks from installing NAME at the same time.
 run_exclusively() (
 	mkdir -p bin

@@ -78,19 +78,28 @@ func TestKnownIssues(t *testing.T) {
 	t.Parallel()
 	for name, reproduction := range reproductions {
 		t.Run(name, func(t *testing.T) {
+			t.Parallel()
 			reproduction.checkViolations(t, runScript(t, reproduction.command))
 		})
 	}
 }
 
 func TestFixedIssues(t *testing.T) {
+	for name, command := range exclusiveRegressions {
+		t.Run(name, func(t *testing.T) { expectNoViolation(t, command) })
+	}
 	t.Parallel()
 	for name, command := range regressions {
 		t.Run(name, func(t *testing.T) {
-			for _, violation := range runScript(t, command) {
-				t.Error(violation)
-			}
+			t.Parallel()
+			expectNoViolation(t, command)
 		})
+	}
+}
+
+func expectNoViolation(t *testing.T, commandLine string) {
+	for _, violation := range runScript(t, commandLine) {
+		t.Error(violation)
 	}
 }
 
@@ -98,7 +107,6 @@ func runScript(t *testing.T, commandLine string) (violations []string) {
 	if *binaryPath == "" {
 		t.Skip("needs -binary, Python and root; see .ci/checks/known-issues")
 	}
-	t.Parallel()
 	fields := strings.Fields(commandLine)
 	// Each script has its own ports, and stops its cluster after SIGINT. The timeout is 300 s on the slowest guest clock.
 	const launcher = `ip link set lo up && exec timeout --signal=INT --kill-after=20 1200 python3 -B "$@" || exit 2`

@@ -25,14 +25,19 @@ var regressions = map[string]string{
 	"key_is_forgotten_after_loss":    "clients/key_after_loss.py",
 	"joined_retry_gets_404":          "clients/joined_retry_after_discard.py",
 	"create_after_frozen_gateway":    "clients/create_after_frozen_gateway.py",
-	"branch_misses_cache":            "clients/branch_misses_cache.py",
 	"slow_reader_loses_last_batch":   "clients/slow_reader_loses_last_batch.py",
 	"long_gateway_pause":             "clients/long_gateway_pause.py",
 	"standbys_fill_survivors":        "core/standbys_fill_survivors.py",
 	"two_crashes_with_full_memory":   "faults/two_crashes_with_full_memory.py",
 	"etcd_fails_during_swap":         "faults/sealed_healthy_pair.py",
 	"shared_prompts_after_rack_loss": "core/shared_prompts_after_rack_loss.py",
-	"cpu_shortage":                   "faults/cpu_shortage.py",
-	"drain_under_cpu_shortage":       "faults/drain_under_cpu_shortage.py",
 	"summarized_tools_return":        "clients/summarized_tools_return.py",
+}
+
+// exclusiveRegressions run alone, because they saturate cores. Beside another script, their
+// members would get less CPU than they state, and would take that script's.
+var exclusiveRegressions = map[string]string{
+	"branch_misses_cache":      "clients/branch_misses_cache.py",
+	"cpu_shortage":             "faults/cpu_shortage.py",
+	"drain_under_cpu_shortage": "faults/drain_under_cpu_shortage.py",
 }
