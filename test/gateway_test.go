@@ -34,6 +34,13 @@ func TestGatewayLoss(t *testing.T) {
 			s.Kill(session.Gateway)
 			s.Kill(members[0])
 			s.WaitForProgress(session.Turn)
+			// Without these log lines, no scenario would notice a failover from a healthy node.
+			s.WaitUntil(func(context.Context) error {
+				if len(s.ListFailovers()) == 0 {
+					return errors.New("the nodes' logs show no failover")
+				}
+				return nil
+			})
 		})
 
 		suite.Run("resume_after_turn", func(s *harness.Scenario) {

@@ -159,6 +159,7 @@ type logLine struct {
 	Msg, Member, Session, Peer string
 	Cause                      telemetry.Cause
 	Epoch                      uint64
+	Duration                   string
 }
 
 // listLogLines returns the nodes' lines with message from during the scenario.
@@ -169,7 +170,9 @@ func (s *Scenario) listLogLines(message string) (lines []logLine) {
 		s.Require(err)
 		for text := range bytes.Lines(content) {
 			var line logLine
-			if json.Unmarshal(text, &line) == nil && line.Msg == message && line.Time.After(s.startedAt) {
+			// Text that is no JSON leaves line empty. A field of another type must not hide a line.
+			if err := json.Unmarshal(text, &line); line.Msg == message && line.Time.After(s.startedAt) {
+				s.Require(err)
 				lines = append(lines, line)
 			}
 		}

@@ -39,6 +39,7 @@ type Scenario struct {
 	cancelClients context.CancelFunc
 	clients       sync.WaitGroup
 	load          load
+	runQueues     runQueueMonitor
 
 	mutex    sync.Mutex
 	sessions map[*Session]bool // not yet deleted
@@ -54,6 +55,7 @@ func newScenario(t *testing.T, c *testCluster) *Scenario {
 		sessions: map[*Session]bool{}, exiting: map[*cluster.Member]bool{}, signalled: map[*cluster.Member]bool{},
 	}
 	s.ctx, s.cancelClients = context.WithCancel(t.Context())
+	s.startRunQueueMonitor()
 	return s
 }
 
@@ -111,6 +113,7 @@ func (s *Scenario) checkHistory() {
 
 	recorded := s.Recorder.TakeHistory()
 	recorded.Failovers, recorded.Rebuilds = s.ListFailovers(), s.ListRebuilds()
+	s.excuseStarvedNodes(recorded)
 	violations := recorded.Check(s.Limits)
 	for _, violation := range violations[:min(len(violations), maxReportedViolations)] {
 		s.T.Errorf("%v (one of %d violations)", violation, len(violations))

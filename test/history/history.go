@@ -146,7 +146,7 @@ type Failover struct {
 	Node, Peer string
 	Cause      string
 	Time       time.Time
-	// FollowsStall reports that the machine had just stalled the test process itself.
+	// FollowsStall reports that the test process, or Peer, had just waited long for a CPU.
 	FollowsStall bool
 }
 
@@ -163,6 +163,11 @@ func (h *History) hasFault(member string, kinds ...FaultKind) bool {
 	return slices.ContainsFunc(h.Faults, func(fault Fault) bool {
 		return fault.Member == member && (len(kinds) == 0 || slices.Contains(kinds, fault.Kind))
 	})
+}
+
+// InvolvesFault reports whether one of the two nodes of failover, or its session, had a fault.
+func (h *History) InvolvesFault(failover Failover) bool {
+	return h.hasFault(failover.Node) || h.hasFault(failover.Peer) || h.hasFault(failover.SessionID, FaultPoison)
 }
 
 // haveAllMembersFailed reports whether each member of record had a fault, or is among

@@ -28,7 +28,7 @@ const stallExcuseDuration = 3 * time.Second
 func (c *checker) checkReplicationLoad() {
 	var excuseEnd time.Time
 	for _, failover := range slices.SortedFunc(slices.Values(c.Failovers), func(a, b Failover) int { return a.Time.Compare(b.Time) }) {
-		if c.hasFault(failover.Node) || c.hasFault(failover.Peer) || c.hasFault(failover.SessionID, FaultPoison) {
+		if c.InvolvesFault(failover) {
 			continue
 		}
 		if excuseEnd.IsZero() {
