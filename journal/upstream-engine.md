@@ -84,7 +84,7 @@ No model that can call tools was available: Qwen2.5-0.5B and Qwen3-0.6B were ref
 
 An independent model-run review changed these.
 
-**Other formats.** A model such as gpt-oss would have returned its reasoning and channel names as the answer, and Llama 3 its calls as text. The driver now examines the template, and refuses those requests. Of 118 templates in TRL 1.21.1, 62 are accepted in full, 29 without optional tool calls, and 22 only for text completions. Five do not compile. A call that starts with `<tool_call>` in another syntax, as for GLM, is accepted, because the grammar takes over at that tag. None of those models was run. One whose template does not mention its reasoning, such as Phi-4-mini-reasoning, returns it as text. `--model` has no such refusal yet.
+**Other formats.** A model such as gpt-oss would have returned its reasoning and channel names as the answer, and Llama 3 its calls as text. The driver now examines the template, and refuses those requests. Of 118 templates in TRL 1.21.1, 62 are accepted in full, 29 without optional tool calls, and 22 only for text completions. Five do not compile. A call that starts with `<tool_call>` in another syntax, as for GLM, is accepted, because the grammar takes over at that tag. None of those models was run. One whose template does not mention its reasoning, such as Phi-4-mini-reasoning, returns it as text. `--model` refuses only foreign reasoning. It briefly refused tools too, which broke documented use: its prompt describes `<tool_call>` instead of the template's own format, so a model that follows the prompt works.
 
 **`cached_tokens`.** With `--no-cache-prompt`, a repeated prompt was billed as cached. The node now lowers its figure to the server's. It never raises it, because that would reveal another tenant's prefix.
 

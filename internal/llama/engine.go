@@ -66,6 +66,8 @@ func Open(config Config) (*Engine, error) {
 	tokens := model.ReadVocabulary()
 	template := model.GetMetadata("tokenizer.chat_template")
 	renderer := prompt.NewRenderer(tokens, template, options.SlotTokens)
+	// Tools work with every template, because the renderer can describe them and their format in the system message.
+	formats := prompt.ForeignFormats{AnswerMarkup: renderer.FindForeignFormats(template).AnswerMarkup}
 	return &Engine{
 		info: engine.Info{
 			Models:           []string{strings.TrimSuffix(filepath.Base(config.ModelPath), filepath.Ext(config.ModelPath))},
@@ -82,7 +84,7 @@ func Open(config Config) (*Engine, error) {
 		model:    model,
 		context:  modelContext,
 		renderer: renderer,
-		formats:  renderer.FindForeignFormats(template),
+		formats:  formats,
 		turns:    turn.NewFactory(tokens, template),
 		commands: queue.New[engine.Command](),
 	}, nil

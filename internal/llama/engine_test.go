@@ -80,12 +80,12 @@ func TestUnsupportedSetupGetsAdvice(t *testing.T) {
 	}
 }
 
-func TestForeignMarkupIsRefused(t *testing.T) {
+func TestOnlyForeignReasoningIsRefused(t *testing.T) {
 	messages := []engine.Message{{Role: engine.RoleUser, Text: "Hello"}}
 	inputs := []engine.Input{
 		{Text: "Hello", IsRaw: true}, {Messages: messages}, {Messages: messages, Parameters: engine.Parameters{Tools: []engine.Tool{{Name: "f"}}}},
 	}
-	for markup, acceptedCount := range map[string]int{"[THINK]": 1, "tools [TOOL_CALLS]": 2, "tools <tool_call>": 3} {
+	for markup, acceptedCount := range map[string]int{"[THINK]": 1, "tools [TOOL_CALLS]": 3, "tools <tool_call>": 3} {
 		template := "{# " + markup + " #}{% for m in messages %}{{ m.content }}{% endfor %}"
 		subject := openEngine(t, quantizeModel(t, "Q8_0", "--override-kv", "tokenizer.chat_template=str:"+template), tuning.Options{ThreadCount: 1})
 		for index, input := range inputs {
