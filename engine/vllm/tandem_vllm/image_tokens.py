@@ -12,6 +12,7 @@ from itertools import cycle, islice
 from os.path import commonprefix
 from typing import Any
 
+from vllm.exceptions import VLLMValidationError
 from vllm.multimodal.inputs import MultiModalKwargsItem
 from vllm.v1.serial_utils import MsgpackDecoder, MsgpackEncoder
 
@@ -89,5 +90,5 @@ class DigestIndex:
         """Return the digest of the image whose tokens start at offset. They may be fewer than those of a digest."""
         header = tokens[offset : offset + DIGEST_TOKEN_COUNT]
         if header[0] not in self._digests:
-            raise LookupError(f"the sequence lacks the image whose tokens start at index {offset}")
+            raise VLLMValidationError(f"the sequence lacks the image whose tokens start at index {offset}")
         return max(self._digests[header[0]], key=lambda digest: len(commonprefix([header, list_digest_tokens(digest)])))

@@ -120,7 +120,7 @@ func (m imageMark) extractImages(tokens []uint32, images []engine.Image) (prompt
 			return true
 		})
 		if imageIndex < 0 {
-			return nil, nil, fmt.Errorf("the sequence lacks its image number %d", len(parts)+1)
+			return nil, nil, fmt.Errorf("%w: the sequence lacks its image number %d", engine.ErrInvalidInput, len(parts)+1)
 		}
 		parts = append(parts, chat.Object{"type": "image_url", "url": urls[images[imageIndex].Digest]})
 		for index := range run {
