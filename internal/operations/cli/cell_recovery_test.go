@@ -85,12 +85,15 @@ func checkCellRemoval(t *testing.T, option string, hasStore bool) {
 		f.waitForOwnerLog(stream, lostField+"|"+cancelledField)
 		f.expectFailureCount(2)
 	}
-	if ending := readEnding(t, stream); ending != "session_lost" && (ending != "cancelled" || !hasStore) {
+	ending := readEnding(t, stream)
+	if ending == "cancelled" && hasStore {
+		f.waitForOwnerLog(stream, cancelledField)
+	} else if ending != "session_lost" {
 		t.Errorf("the stream ends with %s, expected session_lost", ending)
 	}
 	path := "sessions/" + stream.SessionID()
 	if hasStore { // It has the turn as lost, or the end that its owner has written since.
-		if events := f.sendRequest(0, "GET", path+"/events", ""); events.status != http.StatusGone {
+		if events := f.sendRequest(0, "GET", path+"/events", ""); events.status != http.StatusGone || ending == "cancelled" {
 			requireContains(t, events.body, `"finish_reason":"cancelled"`)
 		}
 		f.expectStatus(http.StatusNoContent, 0, "DELETE", path, "")
@@ -122,9 +125,9 @@ func TestForcedRemovalLosesNoIdleStoredSession(t *testing.T) {
 func (f cellFixture) expectFailureCount(expected int) {
 	f.t.Helper()
 	count := 0
-	waitUntil(f.t, "the status counts a failed session", func() bool {
+	waitUntil(f.t, "the status counts the failed sessions", func() bool {
 		count = f.fetchOverview().EventTotals[history.Failure].Count
-		return count > 0
+		return count >= expected
 	})
 	if count != expected {
 		f.t.Errorf("the status counts %d failed sessions, expected %d", count, expected)

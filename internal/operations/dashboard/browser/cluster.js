@@ -14,7 +14,8 @@ const tandemPath = join(import.meta.dirname, "../../../../bin/tandem");
  */
 export async function startCluster(t, ...flags) {
   const directory = mkdtempSync(join(tmpdir(), "tandem-dashboard-"));
-  const defaultFlags = [`--dir=${directory}`, "--port=0", "--nodes=3", "--block-size=256", "--memory=256MiB", "--token-rate=10"];
+  // No test needs the detection of a silent node, and the browser can keep a healthy one from its CPU.
+  const defaultFlags = [`--dir=${directory}`, "--port=0", "--nodes=3", "--block-size=256", "--memory=256MiB", "--token-rate=10", "--suspect-timeout=2s"];
   const launcher = spawn(tandemPath, ["cluster", ...defaultFlags, ...flags], { stdio: ["ignore", "ignore", "inherit"] });
   const exited = once(launcher, "exit");
   t.after(async () => {

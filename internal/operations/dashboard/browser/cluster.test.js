@@ -120,7 +120,8 @@ test("names exhausted memory", async (t) => {
 });
 
 test("the headroom follows memory", async (t) => {
-  const cluster = await startCluster(t, "--queue-timeout=0", "--memory=64MiB", "--block-size=1024", "--instant-prompts");
+  // A refusal for lack of CPU is brief, so the queue hides it.
+  const cluster = await startCluster(t, "--queue-timeout=5s", "--memory=64MiB", "--block-size=1024", "--instant-prompts");
   const createLargeSession = () => cluster.createSession(crypto.randomUUID(), 10000, crypto.randomUUID().repeat(2800));
   for (let index = 0; index < 10; index++) assert.equal(await createLargeSession(), 200);
   const { page } = await openPage(t, cluster.dashboardUrls[0]);
