@@ -22,8 +22,9 @@ type member struct {
 	PID                           int
 	Command                       []string
 
-	stalls  stallLog
-	process *os.Process // Set by startMember.
+	stalls stallLog
+	// process is a handle, because another process or thread can get the PID within seconds of the exit.
+	process *os.Process
 }
 
 // cluster is a running `tandem cluster` and the record of its clients.
@@ -88,6 +89,10 @@ func startCluster(t *testing.T, flags string) *cluster {
 		return err == nil
 	})
 	requireNoError(t, json.Unmarshal(content, c))
+	for _, m := range c.listMembers() {
+		m.process, err = os.FindProcess(m.PID)
+		requireNoError(t, err)
+	}
 	return c
 }
 
@@ -135,7 +140,7 @@ func (c *cluster) sendSignal(signal syscall.Signal, members ...*member) {
 		} else {
 			c.beginOutage(m.Name, signal.String())
 		}
-		if err := syscall.Kill(m.PID, signal); err != nil {
+		if err := m.process.Signal(signal); err != nil {
 			c.t.Errorf("signal %q to %s: %v", signal, m.Name, err)
 		}
 	}
@@ -144,7 +149,7 @@ func (c *cluster) sendSignal(signal syscall.Signal, members ...*member) {
 func (c *cluster) waitForExit(timeout time.Duration, members ...*member) {
 	c.t.Helper()
 	for _, m := range members {
-		waitUntil(c.t, timeout, m.Name+" exits", func() bool { return syscall.Kill(m.PID, 0) != nil })
+		waitUntil(c.t, timeout, m.Name+" exits", func() bool { return m.process.Signal(syscall.Signal(0)) != nil })
 	}
 }
 
@@ -268,4 +273,12 @@ func (c *cluster) waitForAbandonedSessions() {
 func (c *cluster) waitForEmptyNodes() {
 	c.t.Helper()
 	c.waitForZeroMetrics(40*time.Second, "sessions_owned", "sessions_backed", "sessions_standing", "sessions_transient", "held_bytes", "reserved_bytes", "log_bytes")
+}
+
+func TestExitIsNoticedAfterReuseOfPID(t *testing.T) {
+	c := &cluster{t: t}
+	m := &member{Name: "node-0", Command: []string{"true"}, Log: filepath.Join(t.TempDir(), "node-0.log")}
+	c.startMember(m)
+	m.PID = os.Getpid()
+	c.waitForExit(time.Minute, m)
 }
