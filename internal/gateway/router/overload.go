@@ -73,11 +73,12 @@ func (d *dispatcher) tickOverload() {
 func (d *dispatcher) lacksCPUForCreate() bool { return d.overload.isAtLimit(d.links.GetRunTime()) }
 
 // withholdForCPU defers call while lacksCPUForCreate holds, and refuses it after maxCPUWait. One that can wait in the
-// queue is refused at once.
+// queue is refused at once. A create that follows a deleted session's objects has passed here as an earlier call, so
+// a second wait could exceed wire.MaxPause.
 func (d *dispatcher) withholdForCPU(call *Call) (isWithheld bool) {
 	deadline := call.waitingSince.Add(maxCPUWait)
 	switch {
-	case !d.lacksCPUForCreate():
+	case !d.lacksCPUForCreate() || call.request.StoreSequence > 1:
 		return false
 	case call.request.CanWait || d.links.GetRunTime() >= deadline:
 		d.endCall(call, &wire.Reply{Code: wire.CodeNoCapacity, Resource: wire.ResourceCPU, Message: "the gateway or most of its nodes lack CPU (exhausted: cpu)"})
