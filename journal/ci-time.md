@@ -68,3 +68,15 @@ A run without steal, but beside compilers and simulations at idle priority, fail
 | The samples of the run queues keep their files open | Opening them was 31% of the test process's CPU time. |
 | vLLM's build has normal priority until the compute phase ends | At idle priority it had overlapped the tests on real time for 250 s. |
 | A clock that also slows when the tests saturate their own cores | Not built. It would relax the limits on a calm host, and hide a product that needs more CPU. |
+
+## Twice the mean
+
+Three whole runs had passed without a stall as an excuse. Two runs with less CPU showed what fails first: one beside a load of 180, and one on 8 cores, booked as 10, while all other cores were busy. They failed 8 and 2 scenarios, all in `TestConfigurations`, and nine of the ten with a late status. A lack of CPU for 300 ms makes a gateway withhold creates for up to 2 s, which leaves little of the 3 s.
+
+| Finding | Change |
+|---|---|
+| Sampled each second, the largest scenarios average 4.5 cores, take 8 in a tenth of the seconds, and peak at 11. Two of them ran side by side on 18. | Each scenario above one core reserves twice its mean. From the measured durations, a run on 18 cores takes 1,420 s instead of 900 s (computed). |
+| The late creates of `one_buddy` reused a deleted session's ID. The store router repeats such a create, and each round could wait 2 s for CPU. | A product bug: the second round no longer waits (`TestRepeatedCreateDoesNotWaitForCPUAgain`). |
+| At the end of `agents`, 90 deletes a second each emptied their session's objects, and took up to 4 s. With free cores they take under 0.8 s. | The scenario reserves more. Open: each such write lists the store's shared staging directory, which we suspect, but did not profile. |
+| A killed node "exited" after 36 s. The machine reuses a PID about every 100 s, so the wait had probably watched another test's thread. After 2 minutes it would have failed. | Signals and waits use process handles. |
+| The proxies of `TestPartitions` read `/proc/net/tcp` for each connection, which took up to 0.5 s of CPU with 50,000 closed connections. That scenario has 0.6 s to spare. | They ask the kernel for the one socket. |

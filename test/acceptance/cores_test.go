@@ -12,19 +12,20 @@ import (
 )
 
 // scenarioCores holds the mean number of busy cores, rounded up, of the scenarios that need more than one.
+// For a scenario with one burst, it is the mean of that burst.
 // An entry also applies to the subtests that have none.
 var scenarioCores = map[string]int{
 	"TestAgents": 2, "TestBodyEncodings": 2, "TestCacheCausesNoRefusal": 3, "TestCellChanges": 2, "TestCellChangesWithStaleGateway": 2,
 	"TestCellWithoutQuorum": 2, "TestCompetingTenants": 2, "TestConflictingRequests": 3, "TestDisconnects": 2, "TestEviction": 2,
-	"TestForwarderFaults": 2, "TestForwardingBesideRelease": 2,
+	"TestForwarderFaults": 2, "TestForwardingBesideRelease": 2, "TestLargestContext": 2, "TestPopularPrefix": 2,
 	"TestIdempotencyKeys": 2, "TestIdleSessionsSurviveSimultaneousCrashes": 2, "TestLargeLogs": 3, "TestLateRequests": 4,
 	"TestOverlappingFaults": 2, "TestPartitions": 2, "TestRepeatedRackLosses": 2, "TestResponseChains": 3,
 	"TestRollingRestartWithFullMemory": 2, "TestRollingUpgrade": 2, "TestSharedContexts": 3, "TestSingleFaults": 2,
 	"TestStarvedNodesLoseNoSession": 2, "TestStandbyLifecycle/many_idle_sessions": 2, "TestStorms": 3, "TestTwoCrashesAmongIdleSessions": 3,
 
 	"TestConfigurations":                      2,
-	"TestConfigurations/agents":               4,
-	"TestConfigurations/agents_two_buddies":   3,
+	"TestConfigurations/agents":               5,
+	"TestConfigurations/agents_two_buddies":   4,
 	"TestConfigurations/defaults":             3,
 	"TestConfigurations/one_buddy":            5,
 	"TestConfigurations/tls_and_tenants":      5,
@@ -36,9 +37,8 @@ var scenarioCores = map[string]int{
 }
 
 const (
-	// From minHeavyCores, rounding up leaves too little slack. Such a scenario needs peakFactor times its mean at its ramp and its faults.
-	minHeavyCores = 3
-	peakFactor    = 1.5
+	// A scenario in scenarioCores needs peakFactor times its mean at its ramp and its faults.
+	peakFactor = 2
 	// startInterval separates the starts of clusters, which keep several cores busy.
 	startInterval = 250 * time.Millisecond
 )
@@ -64,8 +64,8 @@ func getScenarioCores(testName string) int {
 // computeReservedCores adds the slack for peaks to meanCores. While .ci/run slows the monotonic clock to
 // a third, each of its seconds already has that slack, and the run has no time for more.
 func computeReservedCores(meanCores int) float64 {
-	if meanCores < minHeavyCores {
-		return float64(meanCores)
+	if meanCores == 1 {
+		return 1
 	}
 	now := time.Now()
 	clockSpeed := now.Sub(processStart).Seconds() / now.Round(0).Sub(processStart).Abs().Seconds()
