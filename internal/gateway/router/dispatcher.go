@@ -88,8 +88,9 @@ func (d *dispatcher) closeCall(call *Call) {
 	}
 }
 
+// isSavingLargeInput also covers tools and images, which are in Parameters and Source.
 func (c *Call) isSavingLargeInput() bool {
-	return !c.isAccepted() && len(c.request.Input) >= largeInputSize
+	return !c.isAccepted() && max(len(c.request.Input), len(c.request.Parameters), len(c.request.Source)) >= largeInputSize
 }
 
 func (d *dispatcher) recordClosedCall(call *Call) {

@@ -18,7 +18,7 @@ import (
 // The scripts run a Router, member 9, with one call. Nodes 1 and 2 answer pings, and send
 // messages only on a command. RECORD stands for epoch=N owner=ID [uid=UID]. The commands are:
 //
-//	create | read | close                    the client starts or ends its call
+//	create [source=BYTES] | read | close     the client starts or ends its call
 //	delete [uid=UID] | repeat uid=UID        starts a delete, or a create, with a BoundUID
 //	refuse                                   the gateway ends the call with a refusal
 //	reply node=ID [RECORD] [code=CODE] [unverified] [unconfirmed]   answers the node's last request
@@ -71,7 +71,8 @@ func (c *cluster) RunCommand(command transcript.Command) {
 	now := c.script.Now.Monotonic
 	switch command.Name {
 	case "create":
-		c.call = c.router.Start(now, wire.Request{Operation: wire.OperationCreate, Key: sessionKey, KeyIsNew: true, Model: "model"}, c)
+		source := make([]byte, transcript.GetArgument(command, "source", uint64(0)))
+		c.call = c.router.Start(now, wire.Request{Operation: wire.OperationCreate, Key: sessionKey, KeyIsNew: true, Model: "model", Source: source}, c)
 	case "read":
 		c.call = c.router.Start(now, wire.Request{Operation: wire.OperationRead, Key: sessionKey}, c)
 	case "delete", "repeat":
