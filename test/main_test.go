@@ -4,8 +4,7 @@
 // Each scenario starts clients, injects faults, ends them and deletes its sessions. It passes
 // if every session regains full protection, nothing is left in etcd or on a node, and its
 // history satisfies docs/guarantees.md. A failover between two healthy nodes fails it, unless
-// the test process had just waited 60 ms for a CPU, or the replaced node for half of its silence.
-// That excuse counts once in each scenario; see harness/stall.go.
+// the test process had just waited 60 ms for a CPU. That excuse counts once in each scenario.
 //
 // Without -tags long, it only kills a node at each stage of a session. With it, it needs 2 idle
 // cores. These flags also need -timeout 1h:

@@ -113,7 +113,7 @@ func (s *Scenario) checkHistory() {
 
 	recorded := s.Recorder.TakeHistory()
 	recorded.Failovers, recorded.Rebuilds = s.ListFailovers(), s.ListRebuilds()
-	s.excuseStarvedNodes(recorded)
+	s.logRunQueueWaits(recorded)
 	violations := recorded.Check(s.Limits)
 	for _, violation := range violations[:min(len(violations), maxReportedViolations)] {
 		s.T.Errorf("%v (one of %d violations)", violation, len(violations))

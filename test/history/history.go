@@ -146,7 +146,7 @@ type Failover struct {
 	Node, Peer string
 	Cause      string
 	Time       time.Time
-	// FollowsStall reports that the test process, or Peer, had just waited long for a CPU.
+	// FollowsStall reports that the machine had just stalled the test process itself.
 	FollowsStall bool
 }
 
