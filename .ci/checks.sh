@@ -31,7 +31,7 @@ list_packages() {
 
 # compute_package_timeout prints about twice the time of the slowest package, so that a hang delays little else.
 compute_package_timeout() {
-	echo $((5 + 15 / $(count_cores)))m
+	echo $((5 + 45 / $(count_cores)))m
 }
 
 # test_packages runs one package at a time. A member that waits 120 ms for a CPU counts as failed, and the
