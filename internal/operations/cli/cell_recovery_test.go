@@ -45,13 +45,16 @@ func readEnding(t *testing.T, stream *client.Stream) string {
 	}
 }
 
-// waitForOwnerLog waits until a node of cell-1 has logged the session of stream with a field that matches pattern.
-func (f cellFixture) waitForOwnerLog(stream *client.Stream, pattern string) {
+// waitForOwnerLog waits until a node of cell-1 has logged the session of stream with a field that matches pattern, and returns that field.
+func (f cellFixture) waitForOwnerLog(stream *client.Stream, pattern string) string {
 	f.t.Helper()
 	expected := regexp.MustCompile(stream.SessionID() + ".*(" + pattern + ")")
+	var match []string
 	waitUntil(f.t, "the owner logs "+pattern, func() bool {
-		return expected.MatchString(readTextFile(f.t, f.Nodes[2].LogPath) + readTextFile(f.t, f.Nodes[3].LogPath))
+		match = expected.FindStringSubmatch(readTextFile(f.t, f.Nodes[2].LogPath) + readTextFile(f.t, f.Nodes[3].LogPath))
+		return match != nil
 	})
+	return match[1]
 }
 
 func TestCellRemovalEndsStreams(t *testing.T) {
@@ -76,14 +79,17 @@ func checkCellRemoval(t *testing.T, option string, hasStore bool) {
 		f.signalMembers(syscall.SIGKILL, f.Coordinators[1])
 		f.runCellCommand(0, "remove", "1", option)
 		f.waitForOwnerLog(stream, cancelledField)
-		f.expectFailureCount(1)
+		f.expectFailureCount(1, 1)
 	} else {
 		closed := f.startStreamInCell("cell-1")
 		closed.Close()
 		f.runCellCommand(0, "remove", "1", option)
 		f.waitForOwnerLog(closed, lostField)
-		f.waitForOwnerLog(stream, lostField+"|"+cancelledField)
-		f.expectFailureCount(2)
+		minCount := 2
+		if f.waitForOwnerLog(stream, lostField+"|"+cancelledField) == cancelledField && hasStore {
+			minCount = 1 // A session whose end is stored has lost nothing.
+		}
+		f.expectFailureCount(minCount, 2)
 	}
 	ending := readEnding(t, stream)
 	if ending == "cancelled" && hasStore {
@@ -109,8 +115,9 @@ func TestForcedRemovalLosesNoIdleStoredSession(t *testing.T) {
 		return strings.Contains(f.sendRequest(0, "GET", "sessions/"+created.sessionID, "").body, `"cell":"cell-1"`) && strings.Contains(created.body, "event: done")
 	})
 	running := f.startStreamInCell("cell-1")
+	running.Close() // The gateway would cancel the turn of an open stream; see checkCellRemoval.
 	f.runCellCommand(0, "remove", "1", "--force")
-	f.expectFailureCount(1)
+	f.expectFailureCount(1, 1)
 	for _, node := range f.Nodes[2:4] {
 		content, err := os.ReadFile(node.LogPath)
 		requireNoError(t, err)
@@ -122,15 +129,15 @@ func TestForcedRemovalLosesNoIdleStoredSession(t *testing.T) {
 	}
 }
 
-func (f cellFixture) expectFailureCount(expected int) {
+func (f cellFixture) expectFailureCount(minCount, maxCount int) {
 	f.t.Helper()
 	count := 0
 	waitUntil(f.t, "the status counts the failed sessions", func() bool {
 		count = f.fetchOverview().EventTotals[history.Failure].Count
-		return count >= expected
+		return count >= minCount
 	})
-	if count != expected {
-		f.t.Errorf("the status counts %d failed sessions, expected %d", count, expected)
+	if count > maxCount {
+		f.t.Errorf("the status counts %d failed sessions, expected at most %d", count, maxCount)
 	}
 }
 
