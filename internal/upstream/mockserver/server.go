@@ -47,7 +47,10 @@ type Request struct {
 	Prompt    []uint32 `json:"prompt"`
 	MaxTokens int      `json:"n_predict"`
 	Grammar   string   `json:"grammar"`
-	UsesCache *bool    `json:"cache_prompt"`
+	// Biases has pairs of a token and its bias. They apply only to a plain text.
+	Biases          [][2]float64 `json:"logit_bias"`
+	TopLogprobCount int          `json:"n_probs"`
+	UsesCache       *bool        `json:"cache_prompt"`
 }
 
 // Server is safe for concurrent use.
@@ -203,13 +206,33 @@ func (s *Server) serveTokenize(writer http.ResponseWriter, request *http.Request
 	writeJSON(writer, http.StatusOK, object{"tokens": tokens})
 }
 
-// continuePrompt returns the tokens that follow prompt, or nil if it has forked from the answer.
-func (s *Server) continuePrompt(prompt []uint32, maxCount int) (tokens []uint32) {
+// applyBiases returns the token with the highest sum of biases among preferred, its successor and the biased ones.
+func (r *Request) applyBiases(preferred uint32) uint32 {
+	candidates, sums := []uint32{preferred, preferred + 1}, map[uint32]float64{}
+	for _, pair := range r.Biases {
+		candidates = append(candidates, uint32(pair[0]))
+		sums[uint32(pair[0])] += pair[1]
+	}
+	return slices.MaxFunc(candidates, func(a, b uint32) int { return cmp.Compare(sums[a], sums[b]) })
+}
+
+// describeProbabilities returns a completion_probabilities in which id is the likeliest of count tokens.
+func (s *Server) describeProbabilities(id uint32, count int) []object {
+	var top []object
+	for rank := range count {
+		top = append(top, object{"id": (int(id) + rank) % len(s.vocabulary.Tokens), "logprob": -1 - rank})
+	}
+	return []object{{"id": id, "logprob": -1, "top_logprobs": top}}
+}
+
+// continuePrompt returns the tokens that follow the prompt of body, or nil if it has forked from the answer.
+func (s *Server) continuePrompt(body *Request) (tokens []uint32) {
+	prompt, maxCount := body.Prompt, body.MaxTokens
 	text := s.vocabulary.Decode(prompt)
 	index := strings.LastIndex(text, answerStart)
 	if index < 0 || s.config.GetAnswer == nil {
 		for position := range maxCount {
-			tokens = append(tokens, 'a'+uint32(len(prompt)+position)%26)
+			tokens = append(tokens, body.applyBiases('a'+uint32(len(prompt)+position)%26))
 		}
 		return tokens
 	}
@@ -223,7 +246,7 @@ func (s *Server) continuePrompt(prompt []uint32, maxCount int) (tokens []uint32)
 func (s *Server) serveCompletion(writer http.ResponseWriter, request *http.Request) {
 	var body Request
 	err := json.NewDecoder(request.Body).Decode(&body)
-	tokens := s.continuePrompt(body.Prompt, body.MaxTokens)
+	tokens := s.continuePrompt(&body)
 	if len(tokens) == 0 {
 		writeError(writer, http.StatusBadRequest, cmp.Or(err, fmt.Errorf("the prompt %q has forked from the answer", s.vocabulary.Decode(body.Prompt))).Error())
 		return
@@ -247,7 +270,11 @@ func (s *Server) serveCompletion(writer http.ResponseWriter, request *http.Reque
 		}
 		// Like llama-server, it omits the ID of a token that ends inside a character.
 		if !endsInsideCharacter(content) {
-			sendEvent(object{"content": content, "tokens": []uint32{id}, "tokens_predicted": index + 1})
+			event := object{"content": content, "tokens": []uint32{id}, "tokens_predicted": index + 1}
+			if body.TopLogprobCount > 0 {
+				event["completion_probabilities"] = s.describeProbabilities(id, body.TopLogprobCount)
+			}
+			sendEvent(event)
 			content = ""
 		}
 		if token.IsEnd {
