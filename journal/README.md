@@ -160,6 +160,9 @@ Start with [pairing.md](pairing.md), [fencing.md](fencing.md), [core-redesign.md
 
 ## Tests
 
+- [An independent check of images and evaluation options](check-images-and-options.md)
+- [Package tests that depend on the host](flaky-tests.md)
+- [Healthy nodes that waited for a CPU](run-queue-waits.md)
 - [An independent check of the queue and the store](check-queue-and-store.md)
 - [A clock without the hypervisor's steal](guest-clock.md)
 - [The time of CI](ci-time.md)
