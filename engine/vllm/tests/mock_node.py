@@ -8,7 +8,7 @@ import subprocess
 import tempfile
 import time
 from collections.abc import Callable, Iterator
-from contextlib import contextmanager, suppress
+from contextlib import contextmanager
 from dataclasses import dataclass, field, replace
 from typing import IO, Any
 
@@ -113,17 +113,6 @@ class MockNode:
                     self.withheld_replies.append(message)
             case "locate":
                 self._send_message("located", id=sequence.id, **self._describe_objects(sequence))
-
-    def count_further_heartbeats(self) -> int:
-        """Discard the messages that have arrived. Then read until the engine exits, or has sent two heartbeats."""
-        with suppress(BlockingIOError, ConnectionResetError):
-            while self._connection.recv(1 << 16, socket.MSG_DONTWAIT):
-                pass
-        received = b""
-        with suppress(ConnectionResetError):
-            while received.count(b"heartbeat") < 2 and (data := self._connection.recv(1 << 16)):
-                received += data
-        return received.count(b"heartbeat")
 
     def release_replies(self) -> None:
         for write in self.withheld_replies or []:

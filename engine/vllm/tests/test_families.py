@@ -104,13 +104,9 @@ def test_exports_continue_after_the_staging_memory_was_full(subject: Subject) ->
 def test_engine_exits_with_any_of_its_processes(subject: Subject) -> None:
     """The node must learn of a crash even while the engine is idle, and no process may keep the GPU."""
     descendants = psutil.Process(subject.node.process.pid).children(recursive=True)
-    victim = max(descendants, key=lambda process: (len(process.parents()), process.memory_info().rss))
-    victim.kill()
-    wait_until(lambda: not is_alive(victim))
-    # One may have passed its check before the crash.
-    assert subject.node.count_further_heartbeats() <= 1
-    assert subject.node.process.wait(timeout=60) != 0
-    wait_until(lambda: not any(is_alive(process) for process in descendants), timeout_seconds=60)
+    max(descendants, key=lambda process: (len(process.parents()), process.memory_info().rss)).kill()
+    assert subject.node.process.wait(timeout=1) != 0
+    wait_until(lambda: not any(is_alive(process) for process in descendants), timeout_seconds=10)
 
 
 def is_alive(process: psutil.Process) -> bool:
