@@ -42,10 +42,17 @@ None of the queue's 228 refusals was billed. Two unstreamed turns were billed an
 | A gateway of 369a5d5 returns a stored response without its log probabilities. | Open, because that release skips what it does not know in a token. |
 | With only two nodes left of this release, one's crash ends the turns with images or options with `protection_lost`. | An upgrade step. A drain waits for those turns instead. |
 | A keyed retry of a chat completion fetches its image URLs again, and gets a 400 once one has expired. | Open. |
-| A gateway that has just started can list `prompt.control_tokens` as ignored, although it was applied. | Open, and seen three times. |
+| A gateway that has just started can list `prompt.control_tokens` as ignored, although it was applied. | Open, and seen seven times. |
+| A gateway answered a request with images with 404 `model_not_found`, 14 ms after it began to listen and without a check of its `/readyz`. | Open, and seen once. It probably had no list of members yet. |
 
 A first roll showed 135 differing answers. The checker had sent several text parts, which the two releases join differently, as the changelog says. With one part, none differed.
 
+Two further runs found nothing: 1,310 turns with TLS through eight kills of all members, and 885 through a rollback of the nodes before the gateways. A first run of the hybrid layout was void, because its reference had the other layout.
+
+## The final code
+
+The table's runs and one of the hybrid layout were repeated at 000e450c, on two to four cores each. The fake engine completed 9,466 turns, 4,994 of them with images, through 116 faults and a roll. `llama-server` completed 840 through 32 faults. No answer differed, and no bill of a completed turn was wrong. None of the queue's 256 refusals was billed, but nine unstreamed turns that ended with `store_unavailable` were. On the saturated link, two streams were silent for over 3 s, and two repairs exceeded 30 s.
+
 ## Not run
 
-vLLM, SGLang, a trained model with vision, the mock of `llama-server`, a real object store, several cells, TLS, tenants, the session API, and clients that cancel or disconnect.
+vLLM, SGLang, a trained model with vision, the mock of `llama-server`, a real object store, several cells, tenants, the session API, and clients that cancel or disconnect during a fault.
