@@ -7,6 +7,7 @@ Start with [pairing.md](pairing.md), [fencing.md](fencing.md), [core-redesign.md
 ## Replication and repair
 
 - [Three voters](three-voters.md)
+- [320,000 unused seeds](unused-seeds.md)
 - [The size of the code after three voters](code-size.md)
 - [The restore limit](restore-limit.md)
 - [Windows and recurrent state in the node](cache-snapshots.md)

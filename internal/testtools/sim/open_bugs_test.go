@@ -29,15 +29,27 @@ func TestRareSeeds(t *testing.T) {
 	})
 }
 
-// TestRareSeedsOfVariants lists seeds of TestHybridSeeds and TestSeedsWithStore.
+// TestRareSeedsOfVariants lists seeds of TestHybridSeeds, TestSeedsWithStore and TestSeedsWithQueue.
 func TestRareSeedsOfVariants(t *testing.T) {
 	longtest.SkipUnlessEnabled(t)
 	t.Parallel()
-	checkKnownSeeds(t, map[uint64]knownSeed{920001705: {}, 921000262: {}},
+	checkKnownSeeds(t, map[uint64]knownSeed{
+		920001705: {}, 921000262: {},
+		950004573: {violation: `^long pause .* has waited 10\.0`},
+		950004999: {violation: "^unused blocks "},
+	},
 		func(seed uint64, _ time.Duration) Result { return RunHybrid(seed, nil) })
-	checkKnownSeeds(t, map[uint64]knownSeed{920001218: {}, 920002719: {}, 17768: {violation: "^planned move repairs "}},
+	checkKnownSeeds(t, map[uint64]knownSeed{
+		920001218: {}, 920002719: {},
+		17768:     {violation: "^planned move repairs "},
+		950003961: {violation: "^unnecessary rebuild "},
+	},
 		func(seed uint64, _ time.Duration) Result { return RunWithStore(seed, nil) })
-	checkKnownSeeds(t, map[uint64]knownSeed{940000902: {}, 940004128: {}},
+	checkKnownSeeds(t, map[uint64]knownSeed{
+		940000902: {}, 940004128: {},
+		950020539: {violation: "^no recovery .*SameRack:true"},
+		950029706: {violation: "^unjustified cancellation "},
+	},
 		func(seed uint64, _ time.Duration) Result { return RunWithQueue(seed, nil) })
 }
 
