@@ -65,7 +65,7 @@ install_golangci_lint() {
 }
 
 # build_last_release builds $last_release_path, and tandem-llama beside it, from git history.
-last_release=369a5d5
+last_release=5be62f35
 last_release_path=$PWD/bin/$last_release/tandem
 build_last_release() {
 	local source_directory

@@ -44,7 +44,6 @@ type storedRecord struct {
 	Proposer  wire.MemberID   `json:"proposer,omitempty"`
 	Attempt   uint64          `json:"attempt,omitempty"`
 	Failure   wire.Code       `json:"failure,omitempty"`
-	Standby   wire.MemberID   `json:"standby,omitempty"`
 	Pointer   *wire.Pointer   `json:"pointer,omitempty"`
 }
 
@@ -106,7 +105,7 @@ func encodeRecord(record wire.Record, clusterID uint64) string {
 	}
 	return encodeJSON(storedRecord{
 		Format: formatVersion, ClusterID: clusterID,
-		UID: record.UID, Epoch: record.Epoch, Owner: record.Owner, Buddies: record.Buddies, Standby: record.Standby,
+		UID: record.UID, Epoch: record.Epoch, Owner: record.Owner, Buddies: record.Buddies,
 		Proposer: record.Proposer, Attempt: record.Attempt, Failure: record.Failure, Pointer: record.Pointer,
 	})
 }
@@ -124,7 +123,7 @@ func decodeRecord(value string) (record wire.Record, clusterID uint64, err error
 		return wire.Record{}, 0, errors.New("decode session record: epoch is 0")
 	}
 	return wire.Record{
-		UID: stored.UID, Epoch: stored.Epoch, Owner: stored.Owner, Buddies: stored.Buddies, Standby: stored.Standby,
+		UID: stored.UID, Epoch: stored.Epoch, Owner: stored.Owner, Buddies: stored.Buddies,
 		Proposer: stored.Proposer, Attempt: stored.Attempt, Failure: stored.Failure, Pointer: stored.Pointer,
 	}, stored.ClusterID, nil
 }

@@ -22,7 +22,7 @@ func (c *Client) SweepRecords(ctx context.Context, visit func(key string, record
 	}
 	isListed := map[wire.MemberID]bool{}
 	err = c.ScanRecords(ctx, func(key string, record wire.Record) {
-		for _, id := range record.ListReplicas() {
+		for _, id := range record.ListMembers() {
 			isListed[id] = true
 		}
 		visit(key, record)

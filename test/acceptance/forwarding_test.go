@@ -64,7 +64,7 @@ func TestCacheAndKeysThroughForwarders(t *testing.T) {
 }
 
 // TestForwardingBesideRelease rolls a node and two gateways back to the last release, and forward again.
-// Forwarding continues with nine gateways of this checkout, and ends with eight.
+// Forwarding continues at each step.
 func TestForwardingBesideRelease(t *testing.T) {
 	if *releasePath == "" {
 		t.Skip("needs -release")
@@ -78,7 +78,7 @@ func TestForwardingBesideRelease(t *testing.T) {
 		executable             string
 		expectedForwardedCells float64
 	}{
-		{c.Nodes[0], *releasePath, 2}, {c.Gateways[0], *releasePath, 2}, {c.Gateways[1], *releasePath, 0},
+		{c.Nodes[0], *releasePath, 2}, {c.Gateways[0], *releasePath, 2}, {c.Gateways[1], *releasePath, 2},
 		{c.Gateways[1], *binaryPath, 2}, {c.Gateways[0], *binaryPath, 2}, {c.Nodes[0], *binaryPath, 2},
 	} {
 		step.member.Command[0] = step.executable

@@ -16,8 +16,6 @@ type usageRecord struct {
 	InputTokens                          int    `json:"input_tokens"`
 	CachedTokens                         int    `json:"cached_tokens"`
 	OutputTokens                         int    `json:"output_tokens"`
-	// IsCommitted is false in a record of the last release.
-	IsCommitted bool `json:"committed"`
 	// maxTokens is that of the client's request.
 	maxTokens int
 }
@@ -79,12 +77,8 @@ func (expected usageRecord) matchesRecords(records []usageRecord) bool {
 		if actual.OutputTokens == expected.maxTokens {
 			expected.Outcome = "length"
 		}
-		if !actual.IsCommitted && actual.Outcome == "session_deleted" {
-			expected.Outcome = actual.Outcome
-		}
 	}
 	expected.ID, expected.Member, expected.Session, expected.maxTokens = actual.ID, actual.Member, actual.Session, 0
-	expected.IsCommitted = actual.IsCommitted
 	if expected.CachedTokens == unknownCount {
 		expected.CachedTokens = min(actual.CachedTokens, actual.InputTokens)
 	}

@@ -86,6 +86,7 @@ func (b *balancer) sendRequest(ctx context.Context, method, path string, body, r
 		b.requestCount++
 		request, _ := http.NewRequestWithContext(ctx, method, b.gateways[b.requestCount%len(b.gateways)]+path, bytes.NewReader(encoded))
 		request.Header.Set("Content-Type", "application/json")
+		request.Header.Set("Authorization", "Bearer "+completionsKey)
 		var response *http.Response
 		if response, err = http.DefaultClient.Do(request); err != nil {
 			continue

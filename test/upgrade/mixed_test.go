@@ -95,7 +95,6 @@ func (r *rollout) findOwnerAndBuddy(ids []string, nodes []*cluster.Member) []*cl
 	return nil
 }
 
-// Only upgraded owners have three voters, so two crashes amid running turns must be of upgraded nodes.
 func TestMixedClusterSurvivesFaults(t *testing.T) {
 	r, upgraded, released := startMixedCluster(t)
 	r.startLoad()
@@ -107,7 +106,8 @@ func TestMixedClusterSurvivesFaults(t *testing.T) {
 	}
 	r.restartTogether(syscall.SIGKILL, upgraded[2], released[2]) // one rack
 	r.restartTogether(syscall.SIGKILL, upgraded[:2]...)
-	r.restartTogether(syscall.SIGTERM, released...) // Every session gets three voters.
+	r.restartTogether(syscall.SIGKILL, released[0], upgraded[1])
+	r.restartTogether(syscall.SIGTERM, released...)
 	r.restartTogether(syscall.SIGKILL, r.findOwnerAndBuddy(ids, upgraded)...)
 	r.continueIdleClients()
 	r.restartTogether(syscall.SIGTERM, upgraded...) // Nodes of the release take those sessions over.
@@ -122,7 +122,6 @@ func TestIdleSessionsSurviveTwoCrashesInMixedCluster(t *testing.T) {
 	for _, pair := range [][]*cluster.Member{upgraded[:2], {released[0], upgraded[1]}, released[:2]} {
 		r.spreadIdleSessions()
 		r.waitForProtection()
-		time.Sleep(2 * time.Second) // No metric of the release shows that its standbys have their votes.
 		r.restartTogether(syscall.SIGKILL, pair...)
 		r.continueIdleClients()
 	}

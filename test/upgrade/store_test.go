@@ -36,7 +36,7 @@ func TestTurnStoreOnAndOff(t *testing.T) {
 	stopLoad()
 	gatewaytest.WaitUntil(t, "the nodes have stored every idle session", func() bool {
 		return !slices.ContainsFunc(slices.Concat(r.idleClients...), func(idle turnRunner) bool {
-			objects, _ := filepath.Glob(filepath.Join(storePath, sessionstore.FormatSessionPrefix("/"+getSessionID(idle)), "*"))
+			objects, _ := filepath.Glob(filepath.Join(storePath, sessionstore.FormatSessionPrefix(getSessionKey(idle)), "*"))
 			return len(objects) == 0
 		})
 	})
@@ -55,11 +55,11 @@ func TestTurnStoreOnAndOff(t *testing.T) {
 	r.continueIdleClients()
 }
 
-func getSessionID(idle turnRunner) string {
+func getSessionKey(idle turnRunner) string {
 	if responses, isResponse := idle.(*responseClient); isResponse {
-		return strings.Split(responses.responses[0].ID, "_")[1]
+		return "completions/" + strings.Split(responses.responses[0].ID, "_")[1]
 	}
-	return idle.(*sessionClient).id
+	return "sessions/" + idle.(*sessionClient).id
 }
 
 // replaceAllNodes kills all nodes at once.

@@ -9,6 +9,7 @@ import (
 	"io"
 	"net/http"
 	"os"
+	"path/filepath"
 	"slices"
 	"strings"
 	"sync"
@@ -25,6 +26,13 @@ import (
 
 // clientCount is the number of active clients of each kind.
 const clientCount = 8
+
+// The session API and the compatible APIs have a tenant each.
+const (
+	sessionsKey    = "sessions-0123456789abcdef"
+	completionsKey = "completions-0123456789abcdef"
+	keyFile        = sessionsKey + " sessions streams=10000\n" + completionsKey + " completions context-bytes=10GiB\n"
+)
 
 var releasePath = flag.String("release", "", "absolute path of the last release's tandem executable")
 
@@ -61,7 +69,17 @@ type rollout struct {
 	idleClients [][]turnRunner
 }
 
-func startRelease(t *testing.T) *rollout {
+// startRelease starts six nodes without a store, in one cell.
+func startRelease(t *testing.T) *rollout { return startConfiguredRelease(t, func(*cluster.Options) {}) }
+
+// addStoreAndCell makes idle sessions leave their nodes during the rollout, so both releases restore them.
+func addStoreAndCell(options *cluster.Options) {
+	storeFlags := []string{"--store=" + filepath.Join(options.Directory, "store"), "--resident-timeout=5s"}
+	options.NodeArguments, options.GatewayArguments = append(options.NodeArguments, storeFlags...), append(options.GatewayArguments, storeFlags...)
+	options.CellCount, options.NodeCount, options.RackCount = 2, 8, 4
+}
+
+func startConfiguredRelease(t *testing.T, configureCluster func(*cluster.Options)) *rollout {
 	if *releasePath == "" {
 		t.Skip("needs -release")
 	}
@@ -76,14 +94,19 @@ func startRelease(t *testing.T) *rollout {
 			os.RemoveAll(directory)
 		}
 	})
-	local, err := cluster.Start(t.Context(), cluster.Options{
+	keysPath := filepath.Join(directory, "keys")
+	checkError(t, os.WriteFile(keysPath, []byte(keyFile), 0o600))
+	options := cluster.Options{
 		Executable: *releasePath, Directory: directory, NodeCount: 6, RackCount: 3, GatewayCount: 2, CoordinatorCount: 3,
 		NodeMemoryBytes: 256 << 20, NodeArguments: []string{fmt.Sprint("--block-size=", blockSize), "--instant-prompts"},
-	})
+		GatewayArguments: []string{"--api-keys=" + keysPath},
+	}
+	configureCluster(&options)
+	local, err := cluster.Start(t.Context(), options)
 	checkError(t, err)
 	t.Cleanup(local.Stop)
 	r := &rollout{Cluster: local, t: t, currentPath: currentPath, gatewayURLs: []string{local.Gateways[0].URL, local.Gateways[1].URL}}
-	r.client, err = client.New(client.Config{Gateways: r.gatewayURLs})
+	r.client, err = client.New(client.Config{Gateways: r.gatewayURLs, APIKey: sessionsKey})
 	checkError(t, err)
 	return r
 }
@@ -232,7 +255,11 @@ func (r *rollout) countContinuedTurns() int64 {
 }
 
 func TestRollForwardAndBack(t *testing.T) {
-	r := startRelease(t)
+	t.Run("memory", func(t *testing.T) { startRelease(t).rollForwardAndBack() })
+	t.Run("store_and_cells", func(t *testing.T) { startConfiguredRelease(t, addStoreAndCell).rollForwardAndBack() })
+}
+
+func (r *rollout) rollForwardAndBack() {
 	r.startLoad()
 	r.advanceIdleClients()
 

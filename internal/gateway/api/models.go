@@ -17,11 +17,10 @@ type Model struct {
 	IsEndless bool
 	// IsExact reports that every node that serves the model has an exact engine.
 	IsExact bool
-	// RendersSuffix, SupportsRaw, AppliesCacheSalt and HasVision are likewise true of every such node.
-	RendersSuffix, SupportsRaw, AppliesCacheSalt, HasVision bool
-	// Features and returnsTokens are what all those nodes have in common.
-	Features      engine.Features
-	returnsTokens bool
+	// RendersSuffix, SupportsRaw and HasVision are likewise true of every such node.
+	RendersSuffix, SupportsRaw, HasVision bool
+	// Features is what all those nodes have in common.
+	Features engine.Features
 	// LimitedOptions joins those of the nodes.
 	LimitedOptions []string
 	// MaxContextTokens is the lowest limit that such a node tells, or 0.
@@ -44,9 +43,7 @@ func collectModels(members []*wire.Member) *map[string]Model {
 				IsExact:          member.IsExact && (previous.IsExact || !isKnown),
 				RendersSuffix:    member.RendersSuffix && (previous.RendersSuffix || !isKnown),
 				SupportsRaw:      member.SupportsRaw && (previous.SupportsRaw || !isKnown),
-				AppliesCacheSalt: member.AppliesCacheSalt && (previous.AppliesCacheSalt || !isKnown),
 				Features:         member.Features & previous.Features,
-				returnsTokens:    member.ReturnsTokens() && (previous.returnsTokens || !isKnown),
 				HasVision:        slices.Contains(member.VisionModels, name) && (previous.HasVision || !isKnown),
 				LimitedOptions:   slices.Compact(limitedOptions),
 				MaxContextTokens: min(cmp.Or(previous.MaxContextTokens, member.MaxContextTokens), cmp.Or(member.MaxContextTokens, math.MaxInt)),
@@ -59,20 +56,10 @@ func collectModels(members []*wire.Member) *map[string]Model {
 // GetModel returns the zero Model if no node serves name.
 func (s *Service) GetModel(name string) Model { return (*s.models.Load())[name] }
 
-// CheckProtocol refuses the option called name unless all nodes of m have wire.Member.ReturnsTokens.
-func (m Model) CheckProtocol(name string) *Error {
-	if m.Name == "" || m.returnsTokens {
-		return nil
-	}
-	return NewFieldError(name, "is not supported until all nodes of model %q are upgraded", m.Name)
-}
-
 // checkNodeFeatures refuses an operation that a node of its model would misinterpret.
 func (s *Service) checkNodeFeatures(operation *wire.Request) *Error {
 	switch model := s.GetModel(operation.Model); {
 	case model.Name == "":
-	case operation.CacheSalt != 0 && !model.AppliesCacheSalt:
-		return NewFieldError("cache_salt", "is not supported until all nodes of model %q are upgraded", model.Name)
 	case operation.PromptForm == wire.PromptTokens && !model.SupportsRaw:
 		return NewFieldError("prompt", "must be a string, because an engine of model %q accepts no token IDs", model.Name)
 	}

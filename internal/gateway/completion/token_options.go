@@ -94,15 +94,8 @@ func (o *Options) RequestLogprobs(countField jsonbody.Value) {
 // checkFeatures refuses the first option that a node of model would not apply.
 func (p *Plan) checkFeatures(model api.Model) *api.Error {
 	missing := p.Parameters.GetFeatures() &^ model.Features
-	switch {
-	case model.Name == "":
-		return nil
-	case missing != 0:
-		return api.NewFieldError(missing.ListNames()[0], "is not supported by the engine or the release of a node of model %q", model.Name)
-	case p.ChoiceCount > 1:
-		return model.CheckProtocol("n")
-	case p.ReturnsTokens:
-		return model.CheckProtocol("return_token_ids")
+	if model.Name != "" && missing != 0 {
+		return api.NewFieldError(missing.ListNames()[0], "is not supported by the engine of a node of model %q", model.Name)
 	}
 	return nil
 }

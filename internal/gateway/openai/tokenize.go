@@ -47,10 +47,6 @@ func (h handlers) tokenizeInput(writer http.ResponseWriter, request *api.Request
 	if err != nil {
 		return err
 	}
-	model := h.service.GetModel(parsed.options.Model)
-	if err := model.CheckProtocol("/tokenize"); err != nil {
-		return err
-	}
 	plan, operation, err := h.planCompletion(request, parsed)
 	if err != nil {
 		return err
@@ -60,6 +56,6 @@ func (h handlers) tokenizeInput(writer http.ResponseWriter, request *api.Request
 		return err
 	}
 	plan.ReportIgnored(writer.Header())
-	api.WriteJSON(writer, tokenizeResult{Count: len(tokens), MaxContextTokens: model.MaxContextTokens, Tokens: tokens})
+	api.WriteJSON(writer, tokenizeResult{Count: len(tokens), MaxContextTokens: h.service.GetModel(parsed.options.Model).MaxContextTokens, Tokens: tokens})
 	return nil
 }

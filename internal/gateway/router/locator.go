@@ -44,8 +44,6 @@ func (l *locator) tickRoute(rt *route) {
 		}
 	}
 	if !needsLookup {
-		// An owner of protocol 4 may give its standby a vote.
-		rt.absentReplicas = slices.DeleteFunc(rt.absentReplicas, func(id wire.MemberID) bool { return id == rt.record.Standby })
 		l.watchBuddies(rt, idlePolicy) // so that a takeover needs no handshake
 		return
 	}
@@ -54,16 +52,6 @@ func (l *locator) tickRoute(rt *route) {
 		l.locateSession(rt)
 	}
 	l.watchBuddies(rt, activePolicy)
-	if l.dependsOnStandby(rt) {
-		l.links.GetPeer(rt.record.Standby).Watch(activePolicy)
-	}
-}
-
-// dependsOnStandby reports whether no member appears able to continue the session.
-func (l *locator) dependsOnStandby(rt *route) bool {
-	return rt.record.Standby != 0 && !slices.ContainsFunc(rt.record.ListMembers(), func(id wire.MemberID) bool {
-		return !l.links.GetPeer(id).IsSuspected() && !slices.Contains(rt.absentReplicas, id)
-	})
 }
 
 func (l *locator) watchBuddies(rt *route, policy link.Policy) {
@@ -106,9 +94,6 @@ func (l *locator) locateSession(rt *route) {
 	for _, buddy := range rt.record.Buddies {
 		l.links.GetPeer(buddy).Send(locate)
 	}
-	if l.dependsOnStandby(rt) {
-		l.links.GetPeer(rt.record.Standby).Send(locate)
-	}
 	if !rt.record.Exists() || l.isRecordUnusable(rt) {
 		byKey := &wire.Locate{Key: rt.key, IsSweep: locate.IsSweep}
 		for _, peer := range l.placer.preferred {
@@ -126,7 +111,7 @@ func (l *locator) isRecordUnusable(rt *route) bool {
 	mayKnowSession := func(id wire.MemberID) bool {
 		return l.links.GetPeer(id).Registered && !slices.Contains(rt.absentReplicas, id)
 	}
-	return slices.ContainsFunc(rt.calls, isOverdue) && !slices.ContainsFunc(rt.record.ListReplicas(), mayKnowSession)
+	return slices.ContainsFunc(rt.calls, isOverdue) && !slices.ContainsFunc(rt.record.ListMembers(), mayKnowSession)
 }
 
 func (l *locator) handleFence(from *node, fence *wire.Fence) {
@@ -225,7 +210,7 @@ func (l *locator) applyDirectoryRecord(rt *route, result *wire.DirectoryResult) 
 	}
 	if record.Epoch == rt.record.Epoch && l.isEveryReplicaGone(rt) {
 		failed := wire.Record{UID: record.UID, Epoch: record.Epoch + 1, Proposer: l.self, Failure: wire.CodeSessionLost}
-		ended := slices.DeleteFunc(record.ListReplicas(), func(id wire.MemberID) bool { return slices.Contains(rt.absentReplicas, id) })
+		ended := slices.DeleteFunc(record.ListMembers(), func(id wire.MemberID) bool { return slices.Contains(rt.absentReplicas, id) })
 		l.directory.callDirectory(rt, wire.DirectoryRequest{Action: wire.DirectorySwap, Version: result.Version, Next: failed, Precondition: l.links.NewPrecondition(ended)})
 	}
 	for _, call := range newlyChecked {
@@ -271,7 +256,7 @@ func (l *locator) answerFromDirectory(rt *route, result *wire.DirectoryResult) {
 
 // isEveryReplicaGone decides whether the gateway may fail the session (rule 13).
 func (l *locator) isEveryReplicaGone(rt *route) bool {
-	for _, id := range rt.record.ListReplicas() { // rule 25
+	for _, id := range rt.record.ListMembers() {
 		peer := l.links.GetPeer(id)
 		isGone := peer.HasEnded() && peer.GetSuspicionAge() >= goneDelay
 		if !isGone && !slices.Contains(rt.absentReplicas, id) {

@@ -117,17 +117,12 @@ func TestSilentIndexNodesOnlyDelayACreate(t *testing.T) {
 }
 
 func TestRequestIsWithheldFromNodeThatWouldMisinterpretIt(t *testing.T) {
-	for name, applyOption := range map[string]func(*wire.Request){
-		"token IDs":  func(request *wire.Request) { request.PromptForm = wire.PromptTokens },
-		"cache salt": func(request *wire.Request) { request.CacheSalt = 1 },
-	} {
-		f := startLookupAmong(t, 2, applyOption)
-		for deadline := f.now.Add(time.Second); f.reply == nil && len(f.requests) == 0 && f.now < deadline; f.router.Flush(f.now) {
-			f.now = f.now.Add(time.Millisecond)
-		}
-		if len(f.requests) != 0 || f.reply == nil || f.reply.Code != wire.CodeSessionUnavailable {
-			t.Errorf("%s: %d requests were sent and the reply is %+v, expected none and session_unavailable", name, len(f.requests), f.reply)
-		}
+	f := startLookupAmong(t, 2, func(request *wire.Request) { request.PromptForm = wire.PromptTokens })
+	for deadline := f.now.Add(time.Second); f.reply == nil && len(f.requests) == 0 && f.now < deadline; f.router.Flush(f.now) {
+		f.now = f.now.Add(time.Millisecond)
+	}
+	if len(f.requests) != 0 || f.reply == nil || f.reply.Code != wire.CodeSessionUnavailable {
+		t.Errorf("%d requests were sent and the reply is %+v, expected none and session_unavailable", len(f.requests), f.reply)
 	}
 }
 

@@ -111,7 +111,7 @@ func (r *Renderer) renderConversation(input engine.Input) (string, error) {
 			source = extractReasoning(source)
 		}
 		source.Text = r.tokenizer.escapeText(source.Text)
-		if source.Role == engine.RoleDeveloper { // A gateway of the last release sends it, and many templates would omit it.
+		if source.Role == engine.RoleDeveloper { // Logs that release 369a5d5 started have it, and many templates would omit it.
 			source.Role = engine.RoleSystem
 		}
 		messages[index] = message(source)

@@ -99,7 +99,6 @@ func TestDirectionsHaveTheirOwnKeys(t *testing.T) {
 	}
 }
 
-// A member of protocol 4 does not offer sealed messages.
 func TestPeerWithoutSealsGetsTLSRecords(t *testing.T) {
 	tlsConfig := newTLSConfig()
 	m := startMember(t, 1, tlsConfig)

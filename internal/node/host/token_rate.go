@@ -5,7 +5,6 @@ import (
 
 	"github.com/caldera-inference/tandem/internal/node/nodeconfig"
 	"github.com/caldera-inference/tandem/internal/protocol/link"
-	"github.com/caldera-inference/tandem/internal/protocol/wire"
 )
 
 // saturationInterval separates two changes of the priority of blocks, each of which visits all sessions.
@@ -41,7 +40,7 @@ func (h *Host) shareRates() {
 	}
 	rates := n.Scheduler.DescribeRates()
 	for _, p := range n.Peers.ListPeers() {
-		if rates != nil && n.Ledger.GetPeerTotals(p.ID).Owned.Streams > 0 && n.Peers.Speaks(p.ID, wire.RestoreLimitProtocol) && !n.Peers.HasOtherEngine(p.ID) {
+		if rates != nil && n.Ledger.GetPeerTotals(p.ID).Owned.Streams > 0 && !n.Peers.HasOtherEngine(p.ID) {
 			p.Send(rates)
 		}
 	}

@@ -119,20 +119,6 @@ func (t *Table) HasOtherEngine(id wire.MemberID) bool {
 	return member.Fingerprint != t.self.Fingerprint && t.self.CanShareLogs(member)
 }
 
-// CountBuddies returns how many of record.Buddies have wire.RoleBuddy, if sessions have buddyCount buddies.
-func (t *Table) CountBuddies(record *wire.Record, buddyCount int) int {
-	isSupported := func(id wire.MemberID) bool {
-		if id == t.self.ID {
-			return t.self.SupportsVotingStandby()
-		}
-		return t.GetPeer(id).Member.SupportsVotingStandby()
-	}
-	if len(record.Buddies) > buddyCount && isSupported(record.Owner) && isSupported(record.Buddies[buddyCount]) {
-		return buddyCount
-	}
-	return len(record.Buddies)
-}
-
 // GetName returns the name of the member id, which may be the node itself or 0.
 func (t *Table) GetName(id wire.MemberID) string {
 	switch id {

@@ -7,8 +7,7 @@ import "github.com/caldera-inference/tandem/internal/protocol/wire"
 // An owner first becomes a buddy, which its successor then replaces.
 func (p *Planner) planMemoryMove(session *Session) Move {
 	lacksMemory := func(buddy Copy) bool {
-		isExceeded := buddy.IsSuspended || p.config.DescribeNode(buddy.ID).Load.Has(wire.LoadMemoryExceeded)
-		return isExceeded && (!buddy.IsComplete || !session.IsNodeMoving)
+		return p.config.DescribeNode(buddy.ID).Load.Has(wire.LoadMemoryExceeded) && (!buddy.IsComplete || !session.IsNodeMoving)
 	}
 	if session.Streams == 0 {
 		return Move{}

@@ -56,8 +56,6 @@ type Copy struct {
 	// IsComplete reports that it could continue without a rebuild, and IsRepairing that it
 	// is known to be far from that.
 	IsComplete, IsRepairing bool
-	// IsSuspended reports that the running turn waits until it has memory.
-	IsSuspended bool
 	// IsDelayed reports that the running turn waits for the slow path to it.
 	IsDelayed bool
 }

@@ -88,7 +88,6 @@ var conditionSetters = map[string]func(*Node){
 		*n.Load = wire.Load{Flags: wire.LoadFull | wire.LoadOvercommitted, Generating: n.Load.Generating, FreeSlots: -1}
 	},
 	"degraded":     func(n *Node) { n.IsDegraded = true },
-	"protocol 4":   func(n *Node) { n.Member.MaxProtocol = 4 },
 	"no slots":     func(n *Node) { n.Load.FreeSlots = 0 },
 	"no memory":    func(n *Node) { n.Load.FreeBlocks = 0 },
 	"other engine": func(n *Node) { n.HasOtherEngine = true },
@@ -132,7 +131,6 @@ func TestSelectFollower(t *testing.T) {
 		"a standby on a third rack":              {racks: "abbc", search: Search{Buddies: ids{2}}, isStandby: true, expected: 4},
 		"a standby with memory":                  {racks: "bcc", conditions: conditions{2: "no memory"}, search: Search{Buddies: ids{1}}, isStandby: true, expected: 3},
 		"a standby in a cluster of two racks":    {racks: "ab", search: Search{Buddies: ids{2}}, isStandby: true, expected: 1},
-		"a standby that knows the role":          {racks: "bcd", conditions: conditions{2: "protocol 4"}, search: Search{Buddies: ids{1}}, isStandby: true, expected: 3},
 		"a standby with another engine":          {racks: "bc", conditions: conditions{2: "other engine"}, search: Search{Buddies: ids{1}}, isStandby: true, expected: 2},
 		"no standby in a cluster of two nodes":   {racks: "b", search: Search{Buddies: ids{1}}, isStandby: true},
 		"a former follower stays as the standby": {racks: "bcde", search: Search{Buddies: ids{1}, Holders: ids{0, 3}}, isStandby: true, expected: 3},

@@ -282,7 +282,7 @@ func (p *Planner) computeStandbyCost(search *Search, node Node) float64 {
 	// The random part spans two sessions. Without it, the standby would follow from the
 	// buddy, and one node would inherit all sessions of each pair.
 	cost += 4 * p.config.Random.Float64() * computeFraction(search.Blocks, owned.Blocks)
-	if node.Load.FreeBlocks < search.Blocks || !node.Member.SupportsVotingStandby() {
+	if node.Load.FreeBlocks < search.Blocks {
 		cost += penaltyFull
 	}
 	if p.countCopiesOnRack(search, node.Rack) > 0 {

@@ -71,8 +71,8 @@ func (p *Planner) ListNextBuddies(session *Session, move Move) (ids []wire.Membe
 	}
 	if !move.IsHandover {
 		ids = append(ids, move.Target)
-	} else if ids = append(ids, p.config.Self.ID); !p.config.DescribeNode(move.Target).Member.SupportsVotingStandby() {
-		return ids // that owner would reserve a buddy's capacity on the standby
+	} else {
+		ids = append(ids, p.config.Self.ID)
 	}
 	if len(ids) > 1 {
 		return ids

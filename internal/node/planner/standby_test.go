@@ -33,7 +33,6 @@ func TestListNextBuddies(t *testing.T) {
 		"an unhealthy buddy loses its vote":       {move: Move{Reason: ReasonUnhealthy, Target: standby, Replaced: buddy}, expected: ids{standby}},
 		"a new buddy keeps the standby":           {move: Move{Reason: ReasonRebalance, Target: learner, Replaced: buddy}, expected: ids{learner, standby}},
 		"a handover keeps all voters":             {move: Move{Target: buddy, IsHandover: true}, expected: ids{self, standby}},
-		"an owner of protocol 4 gets one buddy":   {conditions: conditions{buddy: "protocol 4"}, move: Move{Target: buddy, IsHandover: true}, expected: ids{self}},
 	} {
 		f := newFixture(1, cmp.Or(test.racks, "bcde"))
 		f.setConditions(test.conditions)
@@ -51,8 +50,10 @@ func TestListNextBuddies(t *testing.T) {
 // TestThirdVoterPrecedesMemoryMove has a buddy without memory, whose replacement needs all blocks.
 func TestThirdVoterPrecedesMemoryMove(t *testing.T) {
 	for _, searchFails := range []bool{false, true} {
-		session := Session{Streams: 1, Buddies: []Copy{{ID: 1, IsSuspended: true}}, HasNoSpare: searchFails}
-		if move, _ := newFixture(1, "bcde").PlanMove(&session); (move.Reason == ReasonMemory) != searchFails {
+		f := newFixture(1, "bcde")
+		f.nodes[1].Load.Flags = wire.LoadMemoryExceeded
+		session := Session{Streams: 1, Buddies: []Copy{{ID: 1}}, HasNoSpare: searchFails}
+		if move, _ := f.PlanMove(&session); (move.Reason == ReasonMemory) != searchFails {
 			t.Errorf("with HasNoSpare %t, the move is %+v", searchFails, move)
 		}
 	}

@@ -156,7 +156,7 @@ func (s *Session) appendWatches(watches []peers.Watch) []peers.Watch {
 		for _, gateway := range s.owner.publisher.ListAttached() {
 			watches = append(watches, peers.Watch{Peer: gateway, Level: peers.LevelGateway})
 		}
-	case s.isVoter():
+	case s.IsMember():
 		watches = append(watches, peers.Watch{Peer: s.record.Owner, Level: level, IsProtecting: isProtected && s.record.Buddies[0] == s.node.Settings.Self.ID})
 		for _, id := range [...]wire.MemberID{s.getOtherVoter(), s.lastSpare} {
 			if id != 0 && id != s.node.Settings.Self.ID {

@@ -95,7 +95,7 @@ func (s *Session) HandleDirectoryResult(result *wire.DirectoryResult, request *d
 		// The proposer of the new record may be unable to reach the directory. Another follower
 		// that is proposing reaches it only once a candidate has accepted, which this node no longer does.
 		if requester == nil && s.record.Epoch > previous.Epoch {
-			s.announceRecord(previous.ListReplicas())
+			s.announceRecord(previous.ListMembers())
 		}
 	}
 	if requester != nil && s.change == requester {

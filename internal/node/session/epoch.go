@@ -27,7 +27,7 @@ func (s *Session) ObserveRecord(record wire.Record) {
 	if record.Owner != previous.Owner {
 		n.Copier.CancelIfStalled(previous.Owner)
 	}
-	notified := previous.ListReplicas()
+	notified := previous.ListMembers()
 	if formerChange != nil && !hasWon {
 		formerChange.ReleaseCandidates()
 	}

@@ -76,7 +76,7 @@ func (s *Session) findFailedMember() wire.MemberID {
 	switch {
 	case s.owner != nil:
 		return s.owner.followers.FindFailedMember()
-	case !s.isVoter(): // rule 23
+	case !s.IsMember(): // rule 23
 		return 0
 	case s.hasTurnOfOtherEngine() && n.Peers.HasOtherEngine(s.record.Owner) && !n.Peers.GetPeer(s.record.Owner).HasEnded():
 		return 0 // only the silent owner can continue the turn

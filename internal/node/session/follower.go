@@ -29,7 +29,6 @@ type followerRole struct {
 	reservedBytes int64
 	reservedUntil clock.Running
 	reservedTier  wire.Tier
-	vote          grantedVote
 }
 
 // assignRole makes the node a follower. start is ignored if it is one already.
@@ -83,9 +82,6 @@ func (s *Session) acceptRole(follow *wire.Follow) bool {
 	if s.owner != nil || (isNamed && !s.IsMember()) {
 		return false // only a prepared log makes a voter
 	}
-	if follow.MayHoldVote && s.follower == nil {
-		return false // the node may have used that vote (rule 25)
-	}
 	s.lastSpare = follow.Spare
 	if s.role == follow.Role && !s.follower.isDismissed && s.follower.GetAssignment().IsLogOnly == follow.IsLogOnly {
 		s.follower.RaiseUrgency(follow.IsUrgent, follow.IsRequired)
@@ -110,7 +106,6 @@ func (s *Session) HandleAppend(from wire.MemberID, message *wire.Append) error {
 	if _, appliedIndex := f.GetApplied(); message.Index >= appliedIndex {
 		s.restoreTimers(&message.Checkpoint.Turn)
 	}
-	s.noteVote(message)
 	err := f.ApplyAppend(message)
 	s.committedLength = max(s.committedLength, message.CommittedLength)
 	s.reportReplicatedUsage(&message.Checkpoint.Turn)

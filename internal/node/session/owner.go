@@ -236,7 +236,7 @@ func (o *owner) reconcileGateways() {
 // canRunTurn reports whether the running turn has its engine, and memory there and on the members.
 func (o *owner) canRunTurn() bool {
 	hasEngine := o.session.node.Scheduler.IsHealthy() && !o.followers.HasTurnOfOtherEngine()
-	return hasEngine && !o.runner.IsStarved() && !o.followers.LacksMemory()
+	return hasEngine && !o.runner.IsStarved() && !o.session.blocks.IsSuspended()
 }
 
 // isBlocked reports whether the owner has been unable to continue for blockedReaderTimeout.

@@ -6,8 +6,7 @@ import (
 	"github.com/caldera-inference/tandem/internal/protocol/wire"
 )
 
-// omitsBlocks reports whether the node keeps only the log of a session with wire.ProtectionLog. An owner
-// of protocol 4 does not know that protection, and waits for its buddy's blocks.
+// omitsBlocks reports whether the node keeps only the log of a session with wire.ProtectionLog.
 func (s *Session) omitsBlocks() bool {
 	if !s.log.IsLogOnly() {
 		return false
@@ -16,7 +15,7 @@ func (s *Session) omitsBlocks() bool {
 	if record := s.findClaimingRecord(); record != nil {
 		owner = record.Owner
 	}
-	return owner != 0 && owner != s.node.Settings.Self.ID && s.node.Peers.Speaks(owner, wire.RestoreLimitProtocol)
+	return owner != 0 && owner != s.node.Settings.Self.ID
 }
 
 // describeRestore returns the running or announced turn of a buddy, which will reach turnBlocks.
@@ -40,8 +39,6 @@ func (s *Session) permitLag() {
 	switch {
 	case s.role < wire.RoleLearner || s.omitsBlocks():
 		s.blocks.SetPermittedLag(0)
-	case !n.Peers.Speaks(owner.ID, wire.RestoreLimitProtocol):
-		s.blocks.SetPermittedLag(wire.Protocol4LagTokens)
 	default:
 		turn := s.describeRestore(s.computeUsage().TurnBlocks)
 		if !s.hasTurn() {

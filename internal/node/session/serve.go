@@ -182,7 +182,7 @@ func (s *Session) HandleLocate(from wire.MemberID, locate *wire.Locate) {
 	if s.record.Epoch > locate.Epoch {
 		s.node.Peers.Send(from, &wire.Fence{Key: s.key, Record: s.record})
 	}
-	mayBeMember := s.isVoter() || (s.isChanging() && locate.Epoch > s.record.Epoch)
+	mayBeMember := s.IsMember() || (s.isChanging() && locate.Epoch > s.record.Epoch)
 	if !mayBeMember {
 		s.node.Peers.Send(from, (*wire.Absent)(locate))
 		return

@@ -137,7 +137,7 @@ func (s *Session) IsMember() bool {
 }
 
 // isDependent reports whether the session needs the node, now or in a proposed epoch.
-func (s *Session) isDependent() bool { return s.isVoter() || s.isChanging() }
+func (s *Session) isDependent() bool { return s.IsMember() || s.isChanging() }
 
 func (s *Session) isChanging() bool { return s.change != nil || len(s.proposals) > 0 }
 
@@ -164,7 +164,7 @@ func (s *Session) getSpare() wire.MemberID {
 
 // countBuddies returns how many of record.Buddies precede the standby.
 func (s *Session) countBuddies(record *wire.Record) int {
-	return s.node.Peers.CountBuddies(record, s.node.Settings.BuddyCount)
+	return record.CountBuddies(s.node.Settings.BuddyCount)
 }
 
 // isStandbyOf reports whether record names the node as its standby.

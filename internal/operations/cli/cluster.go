@@ -13,7 +13,6 @@ import (
 
 	"github.com/caldera-inference/tandem/internal/operations/cluster"
 	"github.com/caldera-inference/tandem/internal/operations/demo"
-	"github.com/caldera-inference/tandem/internal/protocol/wire"
 )
 
 func newClusterCommand() *cobra.Command {
@@ -37,7 +36,7 @@ Stored sessions are kept in DIR/store, and outlive the cluster. --store= turns t
 	port := set.Int("port", 8080, "HTTP port of the first gateway, followed by the others; 0 picks free ports")
 	settings := addClusterFlags(set)
 	command.RunE = func(command *cobra.Command, _ []string) error {
-		if version, _ := set.GetUint16("max-protocol-version"); !set.Changed("store") && version >= wire.StoreProtocolVersion {
+		if !set.Changed("store") {
 			if err := set.Set("store", filepath.Join(*directory, "store")); err != nil {
 				return err
 			}

@@ -208,5 +208,5 @@ func TestMemberRefusesAnUnusableStore(t *testing.T) {
 	defer server.Close()
 	location := buckettest.FormatS3URL(server.URL, "")
 	requireContains(t, runTandem(t, 1, "node", "--store", location), "--store "+location, "put-if-absent is not atomic")
-	requireContains(t, runTandem(t, 1, "node", "--store", t.TempDir(), "--max-protocol-version=4"), "--store needs max-protocol-version 5")
+	requireContains(t, runTandem(t, 1, "node", "--max-protocol-version=4"), "max-protocol-version 4 must be from 5 to 6")
 }

@@ -34,11 +34,11 @@ func (c candidate) computeScore(hash uint64) uint64 {
 func ListCandidates(self *wire.Member, cell wire.CellID, cells []wire.CellID, members []*wire.Member) (ids []wire.MemberID) {
 	var gateways []candidate
 	for _, member := range members {
-		if member.Kind == wire.KindGateway && member.SupportsBundles() {
+		if member.Kind == wire.KindGateway {
 			gateways = append(gateways, candidate{member.ID, xxh3.HashString(member.Name)})
 		}
 	}
-	if len(gateways) <= MaxDirectGatewayCount || len(cells) < 2 || !slices.Contains(cells, cell) || !self.SupportsBundles() {
+	if len(gateways) <= MaxDirectGatewayCount || len(cells) < 2 || !slices.Contains(cells, cell) {
 		return nil
 	}
 	slices.SortFunc(gateways, func(a, b candidate) int { return cmp.Compare(a.id, b.id) })

@@ -15,7 +15,7 @@ import (
 	"github.com/caldera-inference/tandem/internal/protocol/wire"
 )
 
-const nodeID, oldNodeID, gatewayID, forwarderID, secondForwarderID wire.MemberID = 1, 2, 11, 12, 13
+const nodeID, gatewayID, forwarderID, secondForwarderID wire.MemberID = 1, 11, 12, 13
 
 // world delivers packets at once. Its log has a line for each packet, and each call of a receiver.
 type world struct {
@@ -61,7 +61,7 @@ func (m *member) GetTime() clock.Monotonic                 { return m.world.now 
 
 func newWorld(t *testing.T) *world {
 	w := &world{t: t, now: clock.Monotonic(time.Hour), members: map[wire.MemberID]*member{}}
-	for _, id := range []wire.MemberID{nodeID, oldNodeID, gatewayID, forwarderID, secondForwarderID} {
+	for _, id := range []wire.MemberID{nodeID, gatewayID, forwarderID, secondForwarderID} {
 		m := &member{Member: wire.Member{ID: id, Kind: wire.KindNode}, world: w}
 		if w.members[id] = m; id < gatewayID {
 			network := forward.NewNodeNetwork(id, m)
@@ -73,7 +73,6 @@ func newWorld(t *testing.T) *world {
 		m.gateway.SetReceiver(m)
 		m.Kind, m.network, m.flush = wire.KindGateway, m.gateway, func() { m.gateway.Flush() }
 	}
-	w.members[oldNodeID].MaxProtocol = 4
 	w.members[gatewayID].gateway.SetForwarder(forwarderID)
 	return w
 }
@@ -125,13 +124,6 @@ func TestEventsAndPingsShareBundles(t *testing.T) {
 	w.expectAfter(link.TickInterval, "1>12")
 	w.sendFrame(nodeID, gatewayID, &wire.Fence{})
 	w.expectAfter(0, "1>12", "12>11", "11 hears 1", "11 hears 1")
-}
-
-func TestOldNodeIsReachedDirectly(t *testing.T) {
-	w := newWorld(t)
-	w.sendFrame(gatewayID, oldNodeID, &wire.Request{})
-	w.sendFrame(oldNodeID, gatewayID, &wire.Reply{})
-	w.expectAfter(0, "11>2", "2 hears 11", "2>11", "11 hears 2")
 }
 
 func TestNodeFollowsLatestPath(t *testing.T) {

@@ -40,7 +40,7 @@ func (n *GatewayNetwork) CountForwardedFrames() uint64 { return n.forwardedCount
 // selectHop returns the neighbor that gets the frames for peer in bundles, or 0.
 func (n *GatewayNetwork) selectHop(peer wire.MemberID) wire.MemberID {
 	member := n.receiver.FindMember(peer)
-	switch isForwarded := member != nil && member.Kind == wire.KindNode && n.forwarder != 0 && member.SupportsBundles(); {
+	switch isForwarded := member != nil && member.Kind == wire.KindNode && n.forwarder != 0; {
 	case isForwarded && n.forwarder != n.self:
 		return n.forwarder
 	case isForwarded, n.byNeighbor[peer] != nil, member != nil && member.Kind == wire.KindGateway:

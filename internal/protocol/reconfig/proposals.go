@@ -40,7 +40,7 @@ func IsValidPrepare(prepare *wire.Prepare, from, self wire.MemberID) bool {
 	if len(prepare.Key) > wire.MaxKeySize || len(prepare.Checkpoint.State) > engine.MaxStateSize || prepare.Checkpoint.Length < 0 {
 		return false
 	}
-	if base.Exists() && (base.UID != next.UID || !base.IsValid() || !slices.Contains(base.ListReplicas(), from)) {
+	if base.Exists() && (base.UID != next.UID || !base.IsValid() || !slices.Contains(base.ListMembers(), from)) {
 		return false
 	}
 	return next.UID != 0 && next.Proposer == from && next.Attempt != 0 &&

@@ -24,9 +24,6 @@ type Envelope struct {
 	Frame     []byte
 }
 
-// SupportsBundles reports whether the member reads bundles.
-func (m *Member) SupportsBundles() bool { return m.Speaks(5) }
-
 // IsBundle reports whether frame is a bundle.
 func IsBundle(frame []byte) bool { return len(frame) > 0 && frame[0] == bundleTag }
 

@@ -21,12 +21,12 @@ import (
 // The range of protocol versions that this release speaks. Two members can connect
 // if their ranges overlap.
 const (
-	MinProtocolVersion = 4
-	MaxProtocolVersion = 5
+	MinProtocolVersion = 5
+	MaxProtocolVersion = 6
 )
 
 // UpgradeAdvice completes an error about a member that lacks MinProtocolVersion.
-const UpgradeAdvice = "a member below version 4 must first be upgraded to release 369a5d5, without --max-protocol-version"
+const UpgradeAdvice = "a member below version 5 must first be upgraded to release 5be62f35, without --max-protocol-version"
 
 // MaxLogSize is the largest session log in bytes.
 const MaxLogSize = 60 << 20

@@ -58,8 +58,6 @@ type Follow struct {
 	// The log has had LogLength for LogAge, which orders the sessions for eviction.
 	LogLength int           `cbor:"10,keyasint,omitempty"`
 	LogAge    time.Duration `cbor:"11,keyasint,omitempty"`
-	// MayHoldVote is set only by protocol 4, once it has sent the receiver an Append with GrantsVote.
-	MayHoldVote bool `cbor:"12,keyasint,omitempty"`
 	// IsLogOnly asks a RoleStandby for BlocksNone.
 	IsLogOnly bool `cbor:"400,keyasint,omitempty"`
 	// IsRequired reports that a drain depends on the receiver. As in a failover, it then needs only the log's
@@ -100,7 +98,7 @@ type PrepareReply struct {
 	Accepted bool   `cbor:"3,keyasint,omitempty"`
 	// Index is that of the Prepare from whose checkpoint the candidate would start.
 	Index uint64 `cbor:"120,keyasint,omitempty"`
-	// Resource is the cause of a refusal for lack of capacity. The previous release names none.
+	// Resource is the cause of a refusal for lack of capacity.
 	Resource Resource `cbor:"410,keyasint,omitempty"`
 }
 
@@ -170,7 +168,7 @@ type ReserveReply struct {
 	UID      UID    `cbor:"1,keyasint,omitempty"`
 	ID       uint64 `cbor:"2,keyasint,omitempty"`
 	Accepted bool   `cbor:"3,keyasint,omitempty"`
-	// Resource is the cause of a refusal. The previous release names none.
+	// Resource is the cause of a refusal.
 	Resource Resource `cbor:"410,keyasint,omitempty"`
 }
 

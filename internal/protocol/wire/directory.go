@@ -82,7 +82,7 @@ type Member struct {
 	VisionModels   []string `cbor:",omitempty"`
 	// Features is that of the node's engine.Info.
 	Features engine.Features `cbor:",omitempty"`
-	// AppliesCacheSalt is false for a node of a release that ignores Request.CacheSalt.
+	// AppliesCacheSalt is true for every node. Gateways of protocol 5 refuse Request.CacheSalt without it.
 	AppliesCacheSalt bool `cbor:",omitempty"`
 	// MaxContextTokens is the longest context of a session, or 0 if the node does not tell it.
 	MaxContextTokens int
@@ -111,17 +111,9 @@ func (m *Member) Speaks(version uint16) bool {
 
 // SupportsRequest reports whether the node m applies all options of request.
 func (m *Member) SupportsRequest(request *Request) bool {
-	return (request.CacheSalt == 0 || m.AppliesCacheSalt) && (request.PromptForm != PromptTokens || m.SupportsRaw) &&
-		m.Features.Contains(request.Features) && (m.ReturnsTokens() || !request.NeedsTokens && !request.Trace.IsLaterChoice) &&
-		(slices.Contains(m.VisionModels, request.Model) || !HasImages(request.Parameters))
+	return (request.PromptForm != PromptTokens || m.SupportsRaw) &&
+		m.Features.Contains(request.Features) && (slices.Contains(m.VisionModels, request.Model) || !HasImages(request.Parameters))
 }
-
-// ReturnsTokens reports whether the node m applies Request.NeedsTokens and Trace.IsLaterChoice.
-func (m *Member) ReturnsTokens() bool { return m.Speaks(5) }
-
-// SupportsVotingStandby reports whether the node m tells a standby in Record.Buddies from a buddy.
-// Protocol 4 treats it as a second buddy. A MaxProtocol of 0 is unknown.
-func (m *Member) SupportsVotingStandby() bool { return m.MaxProtocol == 0 || m.MaxProtocol >= 5 }
 
 // Record is the directory's entry for one session. Buddies is never modified
 // in place, so copies of a Record may share it.
@@ -136,8 +128,6 @@ type Record struct {
 	Attempt  uint64   `cbor:"6,keyasint,omitempty"`
 	// Failure is the final error of a failed session, which has no members.
 	Failure Code `cbor:"7,keyasint,omitempty"`
-	// Standby is set only by protocol 4, whose owners let that node take over an idle session (rule 25).
-	Standby MemberID `cbor:"12,keyasint,omitempty"`
 	// Pointer is set if Failure is CodeOtherCell. Nodes do not pass it on.
 	Pointer *Pointer `cbor:"-"`
 }
@@ -158,13 +148,8 @@ func (r *Record) ListMembers() []MemberID {
 	return append([]MemberID{r.Owner}, r.Buddies...)
 }
 
-// ListReplicas returns the members, followed by Standby if that is set.
-func (r *Record) ListReplicas() []MemberID {
-	if r.Standby == 0 {
-		return r.ListMembers()
-	}
-	return append(r.ListMembers(), r.Standby)
-}
+// CountBuddies returns how many of Buddies precede the standby, if sessions have buddyCount buddies.
+func (r *Record) CountBuddies(buddyCount int) int { return min(len(r.Buddies), buddyCount) }
 
 // IsValid reports whether r is a failed record without members, or has an owner and
 // one or two buddies, all distinct.
@@ -173,7 +158,7 @@ func (r *Record) IsValid() bool {
 		return r.Owner == 0 && len(r.Buddies) == 0
 	}
 	members := r.ListMembers()
-	if len(members) < 2 || len(members) > 3 || slices.Contains(members, 0) || r.HasMember(r.Standby) {
+	if len(members) < 2 || len(members) > 3 || slices.Contains(members, 0) {
 		return false
 	}
 	slices.Sort(members)

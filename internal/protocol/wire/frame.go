@@ -42,7 +42,7 @@ type Header struct {
 	Ping bool
 	// HasDirectPath reports that the peer's frames arrive without a relay.
 	HasDirectPath bool
-	// CPUState is the sender's. Protocol 4 ignores it.
+	// CPUState is the sender's.
 	CPUState CPUState
 	Load     Load
 }
@@ -163,7 +163,7 @@ func (h *Header) Encode(buffer []byte) []byte {
 		buffer = appendInt(appendInt(buffer, load.IdleCount), load.PrefillTokens)
 	}
 	if load.ReservedBlocks+load.FlexSlots > 0 {
-		buffer = appendInt(appendInt(buffer, load.ReservedBlocks), 0) // the previous release reads two numbers
+		buffer = appendInt(appendInt(buffer, load.ReservedBlocks), 0) // reserved
 	}
 	if load.FlexSlots > 0 {
 		buffer = appendInt(buffer, load.FlexSlots)

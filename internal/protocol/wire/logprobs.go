@@ -7,7 +7,7 @@ import (
 	"github.com/caldera-inference/tandem/engine"
 )
 
-// deltaLogprobs is the kind of the delta as which Entry.Logprobs is encoded. Protocol 4 copies it like any other.
+// deltaLogprobs is the kind of the delta as which Entry.Logprobs is encoded.
 const deltaLogprobs engine.DeltaKind = 0x80
 
 // MinLogprob replaces the values that JSON cannot hold, as in OpenAI's API.

@@ -23,11 +23,9 @@ func TestEntryKeepsLogprobsApartFromDeltas(t *testing.T) {
 }
 
 func TestNodesWithoutAnOptionAreExcluded(t *testing.T) {
-	current, previous := &Member{MaxProtocol: 5, Features: engine.AllFeatures}, &Member{MaxProtocol: 4}
-	for _, request := range []Request{{Features: engine.FeatureLogprobs}, {NeedsTokens: true}, {Trace: Trace{IsLaterChoice: true}}} {
-		if !current.SupportsRequest(&request) || previous.SupportsRequest(&request) {
-			t.Errorf("%+v is supported by the wrong nodes", request)
-		}
+	current, previous := &Member{Features: engine.AllFeatures}, &Member{}
+	if request := (Request{Features: engine.FeatureLogprobs}); !current.SupportsRequest(&request) || previous.SupportsRequest(&request) {
+		t.Errorf("%+v is supported by the wrong nodes", request)
 	}
 	if requirement := (Requirement{Features: engine.FeatureMinTokens}); !requirement.IsMetBy(current) || requirement.IsMetBy(previous) {
 		t.Errorf("%+v is met by the wrong nodes", requirement)

@@ -26,8 +26,7 @@ func (c *Checkpoint) CopyFrom(source *Checkpoint) {
 type Append struct {
 	UID   UID
 	Epoch uint64
-	// Index counts the appends of the epoch from 1. Protocol 4 sends a standby batches
-	// with 0, whose Checkpoint has only a Length.
+	// Index counts the appends of the epoch from 1.
 	Index      uint64
 	Checkpoint Checkpoint
 	// Entries are the last bytes before Checkpoint.Length. The follower fetches any
@@ -38,8 +37,6 @@ type Append struct {
 	// HeldBlocks is the number of leading blocks that the owner can send.
 	HeldBlocks int
 	Snapshots  SnapshotOffers
-	// GrantsVote is set only by protocol 4. It lets Record.Standby take over, until that applies an Append without it.
-	GrantsVote bool
 }
 
 func (m *Append) encode(buffer []byte) []byte {
@@ -55,7 +52,8 @@ func (m *Append) encode(buffer []byte) []byte {
 	for _, gateway := range m.Checkpoint.Gateways {
 		buffer = appendUint64(buffer, gateway)
 	}
-	if buffer = appendBool(buffer, m.GrantsVote); m.Snapshots == (SnapshotOffers{}) {
+	buffer = append(buffer, 0) // reserved
+	if m.Snapshots == (SnapshotOffers{}) {
 		return m.Checkpoint.Turn.encode(buffer, false)
 	}
 	return m.Snapshots.encode(m.Checkpoint.Turn.encode(buffer, true))
@@ -79,7 +77,7 @@ func (m *Append) decode(d *decoder) {
 	for range gatewayCount {
 		m.Checkpoint.Gateways = append(m.Checkpoint.Gateways, MemberID(d.readUint64()))
 	}
-	m.GrantsVote = d.readBool()
+	d.readByte() // reserved
 	m.Checkpoint.Turn.decode(d)
 	m.Snapshots.decode(d)
 }
@@ -94,7 +92,7 @@ type Ack struct {
 	Length int
 	Blocks BlockProgress
 	// LagTokens is the number of tokens by which the context may exceed Blocks.Frontier (rule 22).
-	// 0 leaves it unchanged. It starts as the engine's least lag, or with protocol 4 as Protocol4LagTokens.
+	// 0 leaves it unchanged. It starts as the engine's least lag.
 	LagTokens int
 }
 
@@ -105,7 +103,7 @@ type BlockProgress struct {
 	// Frontier is the index of the first absent block besides those.
 	Frontier int
 	// IsEvicted reports that the follower has given up its absent blocks. A buddy that waits for the memory
-	// of a running turn counts them as Missing instead, unless it runs the previous release.
+	// of a running turn counts them as Missing instead.
 	IsEvicted bool
 	// Snapshot is the latest snapshot from which the follower can restore, once it has the Missing blocks,
 	// and Target the one that it is copying; see SnapshotOffers.

@@ -3,7 +3,7 @@ package wire
 // PromptForm is the form of a text completion's Request.Input, and 0 in any other request.
 type PromptForm uint8
 
-// The forms. The values 1 and 2 are those of a gateway of the last release, whose prompts are plain text.
+// The forms. The values 1 and 2 mean plain text, and occur only in the logs of sessions that release 369a5d5 started.
 const (
 	// PromptText is a text that may spell control tokens.
 	PromptText PromptForm = iota + 3

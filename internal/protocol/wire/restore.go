@@ -1,11 +1,5 @@
 package wire
 
-// RestoreLimitProtocol is the first version with Ack.LagTokens, EngineRates and ProtectionLog.
-const RestoreLimitProtocol = 5
-
-// Protocol4LagTokens is the lag that an owner of protocol 4 takes, and that a buddy of protocol 4 permits.
-const Protocol4LagTokens = 256
-
 // EngineRates tells a buddy the speeds that the sender's engine has shown. They stand in for those that
 // the buddy's engine has not. A rate of 0 is unknown.
 type EngineRates struct {

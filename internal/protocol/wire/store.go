@@ -16,10 +16,6 @@ const (
 	CodeNameStored Code = "name_stored"
 )
 
-// StoreProtocolVersion is the least Member.MinProtocol of a member with a store. A member of an earlier
-// version would delete a session without its objects.
-const StoreProtocolVersion = 5
-
 // residencyMask selects the bits of a UID that each restore from the store draws again.
 const residencyMask = (1<<32 - 1) << 32
 

@@ -33,13 +33,13 @@ func (l *replicatedLog) countLagTokens(id wire.MemberID) int {
 	return l.contextLength - l.frontiers[id]*fake.TokensPerBlock
 }
 
+// initialLagTokens bounds the lag of a buddy that has not permitted one yet.
+const initialLagTokens = 256
+
 // checkBlockLag follows a new token, which must be within the lag that each buddy has permitted.
 func (w *world) checkBlockLag(log *replicatedLog) {
 	for _, id := range w.listCopyingBuddies(log) {
-		lagTokens := cmp.Or(log.lags[id], wire.Protocol4LagTokens)
-		if !w.processes[id].member.Speaks(wire.RestoreLimitProtocol) || !w.processes[log.record.Owner].member.Speaks(wire.RestoreLimitProtocol) {
-			lagTokens = wire.Protocol4LagTokens
-		}
+		lagTokens := cmp.Or(log.lags[id], initialLagTokens)
 		if log.countLagTokens(id) > lagTokens {
 			log.excessCount++
 			break
@@ -68,7 +68,7 @@ func (w *world) checkRestoreLimit() {
 		log := h.epochs[h.record.Epoch]
 		for _, id := range w.listCopyingBuddies(log) {
 			owner, buddy := &w.processes[log.record.Owner].member, &w.processes[id].member
-			if log.isStreaming && log.lags[id] > 0 && owner.Speaks(wire.RestoreLimitProtocol) && owner.Rack != buddy.Rack {
+			if log.isStreaming && log.lags[id] > 0 && owner.Rack != buddy.Rack {
 				key := takeover{id, owner.Rack}
 				lagTokens[key] += max(log.countLagTokens(id)-exemptTokens, 0)
 				if duration := time.Duration(lagTokens[key]) * w.prefillTokenDuration; duration > w.config.PauseLimit-takeoverDuration {

@@ -171,34 +171,6 @@ func TestVerdictWaitsForStandby(t *testing.T) {
 	}
 }
 
-// TestVerdictWaitsForFormerStandby names a silent node in the field that protocol 4 uses for a standby with a vote.
-func TestVerdictWaitsForFormerStandby(t *testing.T) {
-	t.Parallel()
-	w := newSpaciousWorld(0, 4)
-	w.mode = modeMultiple
-	requireNoViolation(t, w, func() {
-		w.startCluster()
-		w.startIdleSessions(1)
-		record := w.directory.records[formatIdleKey(0)]
-		w.faults.count++
-		for _, n := range w.nodes {
-			if record.HasMember(n.member.ID) {
-				n.terminate(false)
-			} else {
-				record.Standby = n.member.ID
-				n.pauseFor(time.Hour)
-			}
-		}
-		w.directory.records[formatIdleKey(0)] = record
-		w.runFor(wire.RegistrationTTL + 2*wire.RenewalInterval)
-		w.sweepRecords()
-		w.runFor(10 * time.Second)
-	})
-	if w.countFailedSessions() > 0 {
-		t.Errorf("the record is %+v, expected no failure", w.directory.records[formatIdleKey(0)])
-	}
-}
-
 // TestDrainWaitsForBlocksOfStandby replaces the buddy of an idle session by a standby that has
 // only the log. In modePlanned, a swap before the blocks have arrived is a violation.
 func TestDrainWaitsForBlocksOfStandby(t *testing.T) {

@@ -83,7 +83,7 @@ func (m *Mover) DescribeSession(session *Session) planner.Session {
 	for _, follower := range m.followers.ListFollowers() {
 		described := planner.Copy{ID: follower.ID, IsRepairing: follower.Ack.Epoch != 0 && m.followers.AwaitsRepair(follower)}
 		if follower.Role == wire.RoleBuddy {
-			described.IsComplete, described.IsSuspended = m.followers.HasAllAvailable(follower), m.followers.IsSuspended(follower)
+			described.IsComplete = m.followers.HasAllAvailable(follower)
 			described.IsDelayed = m.followers.IsDelayedByPath(follower)
 			view.Buddies = append(view.Buddies, described)
 			continue

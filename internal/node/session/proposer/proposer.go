@@ -139,7 +139,7 @@ func NewFailover(services *Services, base Base, failover Failover) Proposer {
 	p.FailedAt = services.Now.Monotonic.Add(-failed.GetSilence())
 	p.search = planner.Search{
 		Priority: prepare.Priority, Requirement: p.search.Requirement, Buddies: wire.RemoveMember(base.Record.Buddies, self),
-		Excluded: []wire.MemberID{failed.ID}, Holders: []wire.MemberID{failover.Spare, base.Record.Standby}, FailedRack: failed.Member.Rack,
+		Excluded: []wire.MemberID{failed.ID}, Holders: []wire.MemberID{failover.Spare}, FailedRack: failed.Member.Rack,
 		IsCopyCostly:      failover.IsUrgent && length > services.Settings.Budget.PushBytes,
 		AllowsOtherEngine: !services.Settings.HoldUntilCopied || (!base.Log.IsRunning() && length == base.Log.GetLength()),
 	}
@@ -150,7 +150,7 @@ func getFailoverCause(services *Services, record *wire.Record, failed *peers.Pee
 	crashed, silent := telemetry.CauseStandbyCrashed, telemetry.CauseStandbySilent
 	if failed.ID == record.Owner {
 		crashed, silent = telemetry.CauseOwnerCrashed, telemetry.CauseOwnerSilent
-	} else if slices.Index(record.Buddies, failed.ID) < services.Peers.CountBuddies(record, services.Settings.BuddyCount) {
+	} else if slices.Index(record.Buddies, failed.ID) < record.CountBuddies(services.Settings.BuddyCount) {
 		crashed, silent = telemetry.CauseBuddyCrashed, telemetry.CauseBuddySilent
 	}
 	if failed.IsRefused() {

@@ -97,7 +97,7 @@ func TestProtectionIsLostOnlyOnceTheOtherMemberIsGone(t *testing.T) {
 	}
 }
 
-// A node of the previous release also refuses for lack of memory for blocks, and names no resource.
+// A refusal that names no resource does not show that the log lacks memory.
 func TestProtectionIsLostOnceAllOtherNodesHaveRefusedTheLog(t *testing.T) {
 	for lastShortage, expected := range map[wire.Resource]Verdict{wire.ResourceLogMemory: VerdictProtectionLost, "": VerdictContinue} {
 		n, services, base := newFixture(4, wire.Record{Epoch: 1, Owner: 1, Buddies: []wire.MemberID{2}})

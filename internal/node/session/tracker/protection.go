@@ -76,11 +76,6 @@ func (t *Tracker) lacksOnlyEvicted(follower *replica.Progress) bool {
 	return blocks.IsEvicted || (ownerMissing > t.services.Settings.CountTransitBlocks() && blocks.Missing <= ownerMissing && t.hasRecentSnapshot(follower))
 }
 
-// IsSuspended reports whether follower has given up blocks of the running turn, as a buddy of the previous release can.
-func (t *Tracker) IsSuspended(follower *replica.Progress) bool {
-	return t.needsBlocks() && follower.Ack.Blocks.IsEvicted && follower.Ack.Length >= t.log.GetLastTurn().End && !t.hasOtherEngine(follower)
-}
-
 func (t *Tracker) hasOtherEngine(follower *replica.Progress) bool {
 	return t.services.Peers.HasOtherEngine(follower.ID)
 }
@@ -88,11 +83,6 @@ func (t *Tracker) hasOtherEngine(follower *replica.Progress) bool {
 func (t *Tracker) cannotFinishTurn(follower *replica.Progress) bool {
 	limit := t.services.Peers.GetPeer(follower.ID).Member.MaxContextTokens
 	return t.hasOtherEngine(follower) || (limit != 0 && limit < t.log.GetRequirement().ContextTokens)
-}
-
-// LacksMemory reports whether the running turn cannot continue until a member has memory for it.
-func (t *Tracker) LacksMemory() bool {
-	return t.blocks.IsSuspended() || slices.ContainsFunc(t.ListBuddies(), t.IsSuspended)
 }
 
 // HasAllAvailable reports whether no copy to follower is in progress.

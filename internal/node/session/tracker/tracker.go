@@ -56,7 +56,7 @@ type Tracker struct {
 // committedLength.
 func New(services *Services, record wire.Record, log *sessionlog.Log, blocks *memory.Context, committedLength int) Tracker {
 	config := replica.LeaderConfig{
-		Record: record, BuddyCount: services.Peers.CountBuddies(&record, services.Settings.BuddyCount),
+		Record: record, BuddyCount: record.CountBuddies(services.Settings.BuddyCount),
 		Log: log, Sender: services.Peers, CommittedLength: committedLength, MaxPushSize: services.Settings.Budget.PushBytes,
 	}
 	return Tracker{Leader: replica.NewLeader(config), services: services, log: log, blocks: blocks}
@@ -167,9 +167,6 @@ func (t *Tracker) KeepsLagBound(follower *replica.Progress, ceiling int) bool {
 
 // getLag returns the lag that follower permits.
 func (t *Tracker) getLag(follower *replica.Progress) int {
-	if !t.services.Peers.Speaks(follower.ID, wire.RestoreLimitProtocol) {
-		return wire.Protocol4LagTokens
-	}
 	return max(follower.Ack.LagTokens, t.services.Settings.Restore.MinLagTokens)
 }
 

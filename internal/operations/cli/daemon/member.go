@@ -84,7 +84,7 @@ type Member struct {
 // OpenMember binds the listeners and opens the directory, which need not be up.
 // The caller must call Close.
 func OpenMember(kind wire.MemberKind, options *MemberOptions) (*Member, error) {
-	if err := options.complete(options.MaxProtocolVersion); err != nil {
+	if err := options.complete(); err != nil {
 		return nil, err
 	}
 	if options.DrainTimeout < 0 || options.DrainTimeout == 0 && kind == wire.KindGateway {

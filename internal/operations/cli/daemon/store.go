@@ -38,11 +38,9 @@ func (o *StoreOptions) addStoreFlags(set *pflag.FlagSet) {
 }
 
 // complete validates o and applies its defaults.
-func (o *StoreOptions) complete(maxProtocolVersion uint16) error {
+func (o *StoreOptions) complete() error {
 	if o.Store == "" {
 		o.IdleTimeout = cmp.Or(o.IdleTimeout, nodeconfig.NewDefaultConfig().IdleTimeout)
-	} else if maxProtocolVersion < wire.StoreProtocolVersion {
-		return fmt.Errorf("--store needs max-protocol-version %d or later, got %d", wire.StoreProtocolVersion, maxProtocolVersion)
 	}
 	o.IdleTimeout = cmp.Or(o.IdleTimeout, storedIdleTimeout)
 	if max(o.IdleTimeout, o.ResidentTimeout) > nodeconfig.MaxTimeout {
@@ -69,7 +67,7 @@ func (m *Member) openStore(location string) error {
 		return fmt.Errorf("--store %s: %w", location, err)
 	}
 	m.Store = objectstore.Instrument(bucket, m.Registry)
-	m.Self.Store, m.Self.MinProtocol = name, wire.StoreProtocolVersion
+	m.Self.Store = name
 	if err = objectstore.CheckConsistency(ctx, bucket); err == nil {
 		return nil
 	}

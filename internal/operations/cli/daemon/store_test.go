@@ -6,8 +6,6 @@ import (
 	"time"
 
 	"github.com/spf13/pflag"
-
-	"github.com/caldera-inference/tandem/internal/protocol/wire"
 )
 
 func TestDefaultTimeoutsDependOnTheStore(t *testing.T) {
@@ -26,7 +24,7 @@ func TestDefaultTimeoutsDependOnTheStore(t *testing.T) {
 		if err := set.Parse(strings.Fields(arguments)); err != nil {
 			t.Fatal(err)
 		}
-		err := options.complete(wire.StoreProtocolVersion)
+		err := options.complete()
 		if actual := [3]time.Duration{options.IdleTimeout, options.ResidentTimeout, options.getFailedRecordTTL()}; err != nil || actual != expected {
 			t.Errorf("%q gives %v (%v), expected %v", arguments, actual, err, expected)
 		}

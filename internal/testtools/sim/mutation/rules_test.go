@@ -87,10 +87,10 @@ var mutations = []mutation{
 		{"protocol/replica/leader.go", "follower.Ack.Index <= l.committed.Index { // rule 23", "follower.Role != wire.RoleStandby && follower.Ack.Index <= l.committed.Index {"},
 	}},
 	{"rule 23: the standby never takes over", twoFailures, []edit{
-		{"node/session/failover.go", "case !s.isVoter(): // rule 23", "case s.role != wire.RoleBuddy:"},
+		{"node/session/failover.go", "case !s.IsMember(): // rule 23", "case s.role != wire.RoleBuddy:"},
 	}},
 	{"rule 23: a spare takes over", simulator, []edit{
-		{"node/session/failover.go", "case !s.isVoter(): // rule 23", "case s.follower == nil:"},
+		{"node/session/failover.go", "case !s.IsMember(): // rule 23", "case s.follower == nil:"},
 	}},
 	{"rule 23: a new session has no standby", twoFailures, []edit{
 		{"node/session/proposer/proposer.go", "p.addsStandby = true", ""},
@@ -101,13 +101,6 @@ var mutations = []mutation{
 	}},
 	{"rule 24: a standby resigns like a spare", detector{"testtools/sim", "TestStandbyKeepsTheLogOfASilentOwner"}, []edit{
 		{"node/session/follower.go", "if !s.isDependent() && !s.renewRole(owner) { // rule 24", "if s.role != wire.RoleBuddy && !s.isChanging() && !s.renewRole(owner) {"},
-	}},
-	{"rule 25: gateway ignores a standby of protocol 4", detector{"testtools/sim", "TestVerdictWaitsForFormerStandby"}, []edit{
-		{"gateway/router/locator.go", "ListReplicas() { // rule 25", "ListMembers() {"},
-		{"gateway/router/locator.go", "DeleteFunc(record.ListReplicas()", "DeleteFunc(record.ListMembers()"},
-	}},
-	{"rule 25: a granted vote outlasts its end", detector{"node/host", "TestStandbyOfProtocol4TakesOverOnlyWithVote"}, []edit{
-		{"node/session/granted_vote.go", "f.vote.isGranted // rule 25", "f.vote.isGranted || f.vote.wasHeld"},
 	}},
 	{"rule 26: owner commits beyond its proposal", unresolvedSwaps, []edit{
 		{"protocol/replica/leader.go", "l.committed.Index >= l.indexLimit { // rule 26", "false {"},
