@@ -152,27 +152,14 @@ func endsResidency(code wire.Code) bool {
 	return code == wire.CodeSessionDeleted || code == wire.CodeSessionUnavailable || code == wire.CodeSessionLost || code == wire.CodeProtectionLost
 }
 
-// finishFromStore gives the call the events after cursor if the store has the end of its turn, and otherwise the
-// error with which its cell has ended it. An eviction or a crash can precede a slow reader's last event.
+// finishFromStore gives the call the result of storerouter.FinishStream.
 func (c *Call) finishFromStore(cursor uint64, code wire.Code, message string) {
 	ctx, cancel := context.WithTimeout(c.service.serving, finishTimeout)
 	defer cancel()
-	var result storerouter.Result
-	request := &wire.Request{Operation: wire.OperationRead, Key: c.Reply.Key, BoundUID: c.Reply.StoredUID, After: cursor}
-	_ = c.service.newStoreEnvironment(request.Key, nil).CallStore(ctx, func(ctx context.Context, store sessionstore.Store) error {
-		session, err := store.Load(ctx, request.Key)
-		if err == nil && session.Exists() {
-			result, _ = storerouter.ReadFinishedTurn(request, session)
-		}
-		// The cell cannot tell a deletion from an eviction.
-		if err == nil && code == wire.CodeSessionUnavailable && storerouter.IsTurnDeleted(c.Reply, session) {
-			code, message = wire.CodeSessionDeleted, "the session was deleted"
-		}
-		return err // The client gets the cell's error then.
-	})
+	result := storerouter.FinishStream(ctx, c.service.newStoreEnvironment(c.Reply.Key, nil), c.Reply, cursor, &wire.Reply{Code: code, Message: message})
 	handler := (*callHandler)(c)
 	if result.Session == nil {
-		c.endEvents(func() { handler.endWithError(code, message) })
+		c.endEvents(func() { handler.endWithError(result.Code, result.Message) })
 		return
 	}
 	tokens, done := readStoredEvents(&result.Session.Log, cursor)

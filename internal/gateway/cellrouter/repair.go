@@ -92,7 +92,7 @@ func (r *round) searchAllCells(ctx context.Context) (reply *wire.Reply, failure 
 		switch {
 		case err != nil || !isLiveSession(record):
 			failure = cmp.Or(failure, err)
-		case r.request.BoundUID != 0 && r.request.BoundUID != record.UID:
+		case !r.request.AcceptsSession(record.UID):
 			return &wire.Reply{Code: wire.CodeNotFound}, nil
 		default:
 			return r.replayCreate(ctx, id), nil

@@ -114,3 +114,36 @@ func TestModelOfUnregisteredNodesIsKnownInAllCells(t *testing.T) {
 		}
 	}
 }
+
+// restoredEnvironment has a live session in cell 1, under the UID of a later residency.
+type restoredEnvironment struct {
+	Environment
+	record wire.Record
+}
+
+func (e restoredEnvironment) CallDirectory(_ context.Context, id wire.CellID, _ wire.DirectoryRequest) wire.DirectoryResult {
+	if id == 1 {
+		return wire.DirectoryResult{Record: e.record}
+	}
+	return wire.DirectoryResult{NeedsRepair: true}
+}
+
+func (e restoredEnvironment) SendAttempt(_ context.Context, attempt Attempt) *wire.Reply {
+	if attempt.Cell == 1 && attempt.Request.AcceptsSession(e.record.UID) {
+		return &wire.Reply{Record: e.record}
+	}
+	return &wire.Reply{Code: wire.CodeNotFound}
+}
+
+func TestBoundRequestFindsRestoredSessionWithoutPointer(t *testing.T) {
+	const uid wire.UID = 1<<40 | 7
+	environment := restoredEnvironment{record: wire.Record{UID: uid.DeriveResidency(5 << 40), Epoch: 1, Owner: 1}}
+	for boundUID, expected := range map[wire.UID]wire.Code{0: wire.CodeOK, uid: wire.CodeOK, uid + 2: wire.CodeNotFound} {
+		cells := New()
+		cells.SetTable(new(cell.Table).WithEntries(cell.Entry{ID: 0, State: cell.Active}, cell.Entry{ID: 1, State: cell.Active}))
+		request := wire.Request{Operation: wire.OperationStatus, Key: cell.FormatKey("t/ABCDEFGHIJKLMNOPQRSTUVWXYZ", 0), BoundUID: boundUID}
+		if reply := cells.Route(t.Context(), environment, request); reply.Code != expected {
+			t.Errorf("a status with BoundUID %x gets %q, expected %q", boundUID, reply.Code, expected)
+		}
+	}
+}

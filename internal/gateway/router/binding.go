@@ -12,7 +12,7 @@ func (c *Call) getBoundUID() wire.UID {
 }
 
 func (c *Call) acceptsSession(uid wire.UID) bool {
-	return c.getBoundUID() == 0 || c.getBoundUID().IsSameSession(uid)
+	return c.isAccepted() || c.request.AcceptsSession(uid)
 }
 
 // bindCalls applies the session that the directory has found to the calls that had started before.

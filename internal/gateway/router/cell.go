@@ -84,9 +84,10 @@ func (r *Router) EndAllCalls(now clock.Monotonic) (streamKeys []string) {
 				r.calls.endSearch(call)
 			case call.isAccepted():
 				streamKeys = append(streamKeys, rt.key)
-				if call.target != nil { // It does not learn of the removal, and would bill further tokens.
+				// The owner may not learn of the removal. In the store, the handler's lost marker ends the turn.
+				if call.target != nil && !call.isEvictable {
 					call.target.Send(&wire.Request{
-						CallID: r.calls.ids.allocateID(), Operation: wire.OperationCancel,
+						CallID: r.calls.ids.allocateID(), Operation: wire.OperationCancel, FollowsFault: true,
 						Key: rt.key, UID: rt.record.UID, Epoch: rt.record.Epoch, After: call.cursor, HasAfter: true,
 					})
 				}

@@ -71,7 +71,7 @@ func (p *procedure) answerWithoutCell(ctx context.Context, outage *wire.Reply) R
 // been loaded after the client's request arrived.
 func ReadFinishedTurn(request *wire.Request, session *sessionstore.Session) (result Result, isAnswered bool) {
 	isQuery := request.Operation == wire.OperationRead || request.Operation == wire.OperationStatus && request.HasAfter
-	if !isQuery || request.Key != session.Head.Key || !acceptsSession(request, session) {
+	if !isQuery || request.Key != session.Head.Key || !request.AcceptsSession(session.Head.UID) {
 		return Result{}, false
 	}
 	turn, _ := session.Log.FindRequestedTurn(request)
@@ -79,16 +79,6 @@ func ReadFinishedTurn(request *wire.Request, session *sessionstore.Session) (res
 		return Result{}, false
 	}
 	return describeTurn(request, session, turn), true
-}
-
-// IsTurnDeleted reports whether session, the chain of the key of stream, proves that the turn of that accepted call was
-// deleted, alone or with its session. It must have been loaded after the reply.
-func IsTurnDeleted(stream *wire.Reply, session *sessionstore.Session) bool {
-	if !session.Exists() {
-		return session.Head.IsDeleted
-	}
-	turn := session.Log.FindTurn(stream.Turn.After)
-	return !stream.StoredUID.IsSameSession(session.Head.UID) || turn.After == stream.Turn.After && turn.IsErased
 }
 
 // describeTurn returns a reply with the turn's whole source, so that its parts need no further loads.

@@ -98,7 +98,7 @@ func (p *procedure) loadDeletableSession(ctx context.Context) (session *sessions
 	if err != nil && !isDamaged {
 		return nil, new(DescribeStoreError(err))
 	}
-	if session.Exists() && (isDamaged || acceptsSession(&p.request, session)) {
+	if session.Exists() && (isDamaged || p.request.AcceptsSession(session.Head.UID)) {
 		return session, nil
 	}
 	return nil, nil

@@ -120,7 +120,7 @@ func (p *procedure) routeRequest(ctx context.Context) Result {
 		return p.continueAfter(p.deleteStoredSession(ctx, session))
 	case err != nil:
 		return DescribeStoreError(err)
-	case !session.Exists() || !acceptsSession(&p.request, session):
+	case !session.Exists() || !p.request.AcceptsSession(session.Head.UID):
 		return p.answerAbsence(ctx, reply, session)
 	case p.request.IsSweep && (session.Head.IsRunning || session.Head.IsLost):
 		return newRefusal(wire.CodeSessionLost, "")
@@ -168,10 +168,6 @@ func (p *procedure) isExpired(session *sessionstore.Session) bool {
 		session.Head.IdleTimeout = p.request.IdleTimeout
 	}
 	return !session.UsedAt.IsZero() && session.IsExpired(p.environment.GetTime())
-}
-
-func acceptsSession(request *wire.Request, session *sessionstore.Session) bool {
-	return request.BoundUID == 0 || request.BoundUID.IsSameSession(session.Head.UID)
 }
 
 // DescribeStoreError returns the refusal for an error of package sessionstore.

@@ -65,8 +65,6 @@ func TestCellRemovalEndsStreams(t *testing.T) {
 	}
 }
 
-// The gateway cancels the turn of a stream when it learns of the removal. That can precede the owner's own
-// notice of --force, and the owner can store that end before the gateway looks for one in the store.
 func checkCellRemoval(t *testing.T, option string, hasStore bool) {
 	const lostField, cancelledField = `"cause":"session_lost"`, `"outcome":"cancelled"`
 	arguments := []string{"--abandon-timeout=1h"}
@@ -78,33 +76,28 @@ func checkCellRemoval(t *testing.T, option string, hasStore bool) {
 	if option == "--lost" {
 		f.signalMembers(syscall.SIGKILL, f.Coordinators[1])
 		f.runCellCommand(0, "remove", "1", option)
-		f.waitForOwnerLog(stream, cancelledField)
-		f.expectFailureCount(1, 1)
+		f.expectFailureCount(1)
 	} else {
 		closed := f.startStreamInCell("cell-1")
 		closed.Close()
 		f.runCellCommand(0, "remove", "1", option)
 		f.waitForOwnerLog(closed, lostField)
-		minCount := 2
-		if f.waitForOwnerLog(stream, lostField+"|"+cancelledField) == cancelledField && hasStore {
-			minCount = 1 // A session whose end is stored has lost nothing.
-		}
-		f.expectFailureCount(minCount, 2)
+		f.expectFailureCount(2)
 	}
-	ending := readEnding(t, stream)
-	if ending == "cancelled" && hasStore {
-		f.waitForOwnerLog(stream, cancelledField)
-	} else if ending != "session_lost" {
+	if ending := readEnding(t, stream); ending != "session_lost" {
 		t.Errorf("the stream ends with %s, expected session_lost", ending)
 	}
 	path := "sessions/" + stream.SessionID()
-	if hasStore { // It has the turn as lost, or the end that its owner has written since.
-		if events := f.sendRequest(0, "GET", path+"/events", ""); events.status != http.StatusGone || ending == "cancelled" {
-			requireContains(t, events.body, `"finish_reason":"cancelled"`)
-		}
+	if hasStore {
+		f.expectStatus(http.StatusGone, 0, "GET", path+"/events", "")
 		f.expectStatus(http.StatusNoContent, 0, "DELETE", path, "")
 	}
 	f.expectStatus(http.StatusNotFound, 0, "GET", path, "")
+	for _, node := range f.Nodes[2:4] {
+		if billed := regexp.MustCompile(stream.SessionID() + ".*" + cancelledField).FindString(readTextFile(t, node.LogPath)); billed != "" {
+			t.Errorf("%s bills the lost turn: %s", node.Name, billed)
+		}
+	}
 }
 
 func TestForcedRemovalLosesNoIdleStoredSession(t *testing.T) {
@@ -115,9 +108,8 @@ func TestForcedRemovalLosesNoIdleStoredSession(t *testing.T) {
 		return strings.Contains(f.sendRequest(0, "GET", "sessions/"+created.sessionID, "").body, `"cell":"cell-1"`) && strings.Contains(created.body, "event: done")
 	})
 	running := f.startStreamInCell("cell-1")
-	running.Close() // The gateway would cancel the turn of an open stream; see checkCellRemoval.
 	f.runCellCommand(0, "remove", "1", "--force")
-	f.expectFailureCount(1, 1)
+	f.expectFailureCount(1)
 	for _, node := range f.Nodes[2:4] {
 		content, err := os.ReadFile(node.LogPath)
 		requireNoError(t, err)
@@ -129,15 +121,15 @@ func TestForcedRemovalLosesNoIdleStoredSession(t *testing.T) {
 	}
 }
 
-func (f cellFixture) expectFailureCount(minCount, maxCount int) {
+func (f cellFixture) expectFailureCount(expected int) {
 	f.t.Helper()
 	count := 0
 	waitUntil(f.t, "the status counts the failed sessions", func() bool {
 		count = f.fetchOverview().EventTotals[history.Failure].Count
-		return count >= minCount
+		return count >= expected
 	})
-	if count > maxCount {
-		f.t.Errorf("the status counts %d failed sessions, expected at most %d", count, maxCount)
+	if count > expected {
+		f.t.Errorf("the status counts %d failed sessions, expected %d", count, expected)
 	}
 }
 

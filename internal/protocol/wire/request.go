@@ -236,6 +236,11 @@ type Request struct {
 	Detached PayloadSizes `cbor:"40,keyasint,omitzero"`
 }
 
+// AcceptsSession reports whether BoundUID permits the session with uid, which may be that of any of its residencies.
+func (r *Request) AcceptsSession(uid UID) bool {
+	return r.BoundUID == 0 || r.BoundUID.IsSameSession(uid)
+}
+
 // NewStatusRequest returns a request for the status of the same session.
 func (r *Request) NewStatusRequest() Request {
 	return Request{Operation: OperationStatus, Key: r.Key, BoundUID: r.BoundUID, Lifetime: r.Lifetime}
