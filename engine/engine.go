@@ -40,6 +40,14 @@ var ErrInvalidInput = errors.New("invalid input")
 // cannot fit Info.MaxContextTokens.
 var ErrContextTooLarge = fmt.Errorf("%w: the context is too large", ErrInvalidInput)
 
+// ErrUnavailable marks an Event.Err that the sequence cannot have caused, because the engine was busy or had failed
+// before. The turn continues on another node, and the error does not count against it.
+var ErrUnavailable = errors.New("the engine is unavailable")
+
+// ErrExternalFailure marks a failure that does not show an input's fault, such as a kill of the engine's process. It counts
+// against a turn, because an input can also exhaust the memory, but gateways let the client repeat that input once.
+var ErrExternalFailure = errors.New("external failure")
+
 // Info describes an engine. It is constant for the life of the node.
 type Info struct {
 	// Models lists the model names that sessions may request.
@@ -102,7 +110,7 @@ type Info struct {
 	// that it can import in time. Zero means no limit.
 	CacheTokens int
 	// ProgressTimeout is the longest time without an event while the engine has
-	// work. It also applies to each sequence, unless that waits for the prefills of others
+	// work. It also applies to each sequence, unless that waits for the prefills of earlier ones
 	// or the open sequences exceed CacheTokens. Zero selects the node's --engine-timeout.
 	ProgressTimeout time.Duration
 }
@@ -237,6 +245,8 @@ type Sequence struct {
 	Schedule        cachelayout.Schedule
 	// IsRebuild reports that blocks of generated tokens were lost.
 	IsRebuild bool
+	// FollowsFailure reports that the turn has just failed on an engine. An engine process does not get it.
+	FollowsFailure bool
 	// CacheScope identifies the tenant and the request's cache_salt. An engine with a prefix cache of its own
 	// must share it only among sequences with equal scopes, or a prefill's duration reveals another's prompt.
 	CacheScope string

@@ -62,7 +62,7 @@ func runEngineFailure(s *harness.Scenario, sessionCount int, fault harness.Engin
 }
 
 // TestPoisonInput sends inputs on which every engine fails. They must end only their own
-// sessions, and move no other.
+// turns, and move no other session.
 func TestPoisonInput(t *testing.T) {
 	limits := history.Limits{ErrorCodes: []wire.Code{wire.CodeRestoreFailed}, OnlyIfAllMembersFail: true}
 	runSuite(t, harness.Config{FaultyEngine: true, Limits: limits}, func(suite *harness.Suite) {
@@ -74,7 +74,10 @@ func TestPoisonInput(t *testing.T) {
 				session.StartTurn(shortPrompt, 2)
 			}
 			for _, session := range sessions {
-				expectFailed(s, session, client.CodeRestoreFailed)
+				session.Turn.ExpectOutcome(client.CodeRestoreFailed)
+				if status := session.GetStatus(); status.State != client.StateIdle {
+					s.T.Errorf("status %+v, expected the state idle", status)
+				}
 			}
 		})
 	})

@@ -20,6 +20,8 @@ const (
 	// maxChunkBytes and maxChunkBlocks keep a chunk's computation near a millisecond.
 	maxChunkBytes  = 4 << 20
 	maxChunkBlocks = 1024
+	// waitReportInterval separates the progress of the tasks that wait for shorter ones.
+	waitReportInterval = 250 * time.Millisecond
 )
 
 // prefiller computes the blocks of known tokens, in chunks. Paced rebuilds and
@@ -32,7 +34,8 @@ type prefiller struct {
 	tasks             []*task
 
 	// chunk is the paced chunk that is being waited for, or the zero value.
-	chunk pacedChunk
+	chunk          pacedChunk
+	waitReportedAt time.Time
 	// helpers holds the calls of planTask and waitForExport.
 	helpers sync.WaitGroup
 }
@@ -52,6 +55,7 @@ func (p *prefiller) run(ctx context.Context) {
 	defer p.helpers.Wait()
 	for ctx.Err() == nil {
 		p.tasks = append(p.tasks, p.requests.PopAll(nil)...)
+		p.reportWaitingTasks()
 		if p.chunk.task == nil {
 			p.scheduleChunk(time.Now())
 		} else if time.Until(p.chunk.end) <= 0 {
@@ -65,6 +69,19 @@ func (p *prefiller) run(ctx context.Context) {
 		}
 		p.waitForWork(ctx)
 	}
+}
+
+// reportWaitingTasks keeps a node from taking a task for stuck while later ones overtake it.
+func (p *prefiller) reportWaitingTasks() {
+	if len(p.tasks) < 2 || time.Since(p.waitReportedAt) < waitReportInterval {
+		return
+	}
+	p.waitReportedAt = time.Now()
+	events := make([]engine.Event, len(p.tasks))
+	for index, t := range p.tasks {
+		events[index] = engine.Event{Kind: engine.EventProgress, ID: t.id}
+	}
+	p.emit(events)
 }
 
 func (p *prefiller) waitForWork(ctx context.Context) {

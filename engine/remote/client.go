@@ -9,6 +9,7 @@ import (
 	"strings"
 	"sync"
 	"sync/atomic"
+	"syscall"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -56,10 +57,10 @@ func startClient(ctx context.Context, config Config, memory *blockMemory) (*clie
 	go func() {
 		defer stop()
 		err := group.Wait()
-		p.stopProcess()
 		if isDisconnect(err) {
-			err = errors.New("it has exited")
+			err = describeExit(p)
 		}
+		p.stopProcess()
 		endLifetime(fmt.Errorf("engine process %d: %w", p.command.Process.Pid, err))
 	}()
 	return c, nil
@@ -90,6 +91,22 @@ func receiveHello(ctx context.Context, p *process, memory *blockMemory) (engine.
 	}
 	return info, cmp.Or(err, info.Validate())
 }
+
+// describeExit follows the end of the connection to p.
+func describeExit(p *process) error {
+	select {
+	case <-p.exited:
+		if signal := p.command.ProcessState.Sys().(syscall.WaitStatus).Signal(); signal != unix.SIGKILL && signal != unix.SIGTERM {
+			return fmt.Errorf("it has exited (%s)", p.command.ProcessState)
+		}
+		return fmt.Errorf("%w: it has exited (%s)", engine.ErrExternalFailure, p.command.ProcessState)
+	case <-time.After(exitStatusTimeout):
+		return fmt.Errorf("%w: it has exited", engine.ErrExternalFailure)
+	}
+}
+
+// exitStatusTimeout limits the delay of a failover by a process that is slow to free its memory.
+const exitStatusTimeout = 50 * time.Millisecond
 
 func describeEarlyExit(p *process) error {
 	select {

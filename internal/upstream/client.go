@@ -13,6 +13,7 @@ import (
 	"net/http"
 	"net/url"
 	"os"
+	"strconv"
 	"strings"
 	"time"
 
@@ -44,6 +45,8 @@ type StatusError struct {
 	Path    string
 	Status  int
 	Message string
+
+	retryAfter time.Duration
 }
 
 func (e *StatusError) Error() string {
@@ -81,7 +84,7 @@ func newStatusError(path string, status int, body []byte) *StatusError {
 	return &StatusError{Path: path, Status: cmp.Or(status, int(code), http.StatusInternalServerError), Message: fmt.Sprintf("%.1000s", message)}
 }
 
-// Client sends JSON requests to one server. It is safe for concurrent use.
+// Client sends JSON requests to one server, and repeats them while that is busy. It is safe for concurrent use.
 type Client struct {
 	// ClosesStreams is for a server that closes the connection of a stream without announcing it. Set it before any use.
 	ClosesStreams bool
@@ -162,7 +165,10 @@ func (c *Client) sendRequest(ctx context.Context, path string, body any, closesC
 	if response.StatusCode != http.StatusOK {
 		defer response.Body.Close()
 		message, _ := io.ReadAll(io.LimitReader(response.Body, maxErrorSize)) // The status suffices.
-		return nil, newStatusError(path, response.StatusCode, message)
+		refusal := newStatusError(path, response.StatusCode, message)
+		seconds, _ := strconv.ParseUint(response.Header.Get("Retry-After"), 10, 31) // Otherwise the backoff applies.
+		refusal.retryAfter = time.Duration(seconds) * time.Second
+		return nil, refusal
 	}
 	return response.Body, nil
 }
@@ -174,6 +180,10 @@ func (c *Client) GetJSON(ctx context.Context, path string, result any) error {
 
 // PostJSON is GetJSON with a request body, which github.com/go-json-experiment/json encodes.
 func (c *Client) PostJSON(ctx context.Context, path string, body, result any) error {
+	return retryWhileBusy(ctx, func() (bool, error) { return false, c.exchangeJSON(ctx, path, body, result) })
+}
+
+func (c *Client) exchangeJSON(ctx context.Context, path string, body, result any) error {
 	response, err := c.sendRequest(ctx, path, body, false)
 	if err != nil {
 		return err
@@ -192,6 +202,16 @@ func (c *Client) PostJSON(ctx context.Context, path string, body, result any) er
 // PostStream passes the data of each server-sent event to handleEvent, until that returns an error or
 // the stream ends. It skips [DONE], and returns an event {"error": ...} as a StatusError.
 func PostStream[Event any](ctx context.Context, client *Client, path string, body any, handleEvent func(*Event) error) error {
+	return retryWhileBusy(ctx, func() (hasEvent bool, err error) {
+		err = readStream(ctx, client, path, body, func(event *Event) error {
+			hasEvent = true
+			return handleEvent(event)
+		})
+		return hasEvent, err
+	})
+}
+
+func readStream[Event any](ctx context.Context, client *Client, path string, body any, handleEvent func(*Event) error) error {
 	response, err := client.sendRequest(ctx, path, body, client.ClosesStreams)
 	if err != nil {
 		return err

@@ -98,6 +98,7 @@ func (e *Engine) wrapError(err error) error {
 func (e *Engine) describeServer(ctx context.Context) (info engine.Info, slotCount int, err error) {
 	ctx, cancel := context.WithTimeout(ctx, describeTimeout)
 	defer cancel()
+	ctx = withBusyObserver(ctx, func(refusal error, _ time.Duration) { e.logWaiting(refusal) })
 	var listing struct {
 		Data []Model `json:"data"`
 	}
@@ -173,5 +174,5 @@ func (e *Engine) Run(ctx context.Context, emit func(events []engine.Event)) erro
 	} else if ctx.Err() == nil {
 		e.logWaiting(cmp.Or(explainPermanentError(err), err)) // The node logs only an engine's first failure.
 	}
-	return cmp.Or(ctx.Err(), e.wrapError(err))
+	return cmp.Or(ctx.Err(), fmt.Errorf("%w: %w", engine.ErrExternalFailure, e.wrapError(err)))
 }

@@ -19,7 +19,7 @@ func (model modelLister) RoundTrip(*http.Request) (*http.Response, error) {
 
 // NewWithDriver returns an engine that uses no network.
 func NewWithDriver(t *testing.T, model string, driver Driver) *Engine {
-	config := Config{URL: "127.0.0.1", SilenceTimeout: DefaultSilenceTimeout}
+	config := Config{URL: "127.0.0.1", SilenceTimeout: DefaultSilenceTimeout, ProgressTimeout: DefaultProgressTimeout}
 	client, err := NewClient(config)
 	if err != nil {
 		t.Fatal(err)

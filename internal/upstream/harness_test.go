@@ -97,7 +97,9 @@ func (n *testNode) renderTurn(parameters engine.Parameters, maxTokens int) engin
 
 // startSequence continues turn after the tokens of log.
 func (n *testNode) startSequence(turn engine.Sequence, log []engine.Event) engine.SequenceID {
-	turn.Tokens, turn.Blocks = slices.Clone(turn.Tokens), new(blockCounter)
+	if turn.Tokens = slices.Clone(turn.Tokens); turn.Blocks == nil {
+		turn.Blocks = new(blockCounter)
+	}
 	for _, event := range log {
 		turn.Tokens, turn.State = append(turn.Tokens, event.Token), event.State
 	}

@@ -18,12 +18,6 @@ const (
 	resumeBudget = 8192
 	// resumeDelay lets the other turns of a failed node arrive before one that exceeds resumeBudget starts.
 	resumeDelay = 50 * time.Millisecond
-	// A prefill may keep a server from sending output for maxTokenPrefillTime a token, as with a
-	// large model on a CPU, and for maxPrefillTime in all.
-	maxTokenPrefillTime, maxPrefillTime = 50 * time.Millisecond, 10 * time.Minute
-	// silenceOnset is the time after the server's last output in which a request can have caused its silence.
-	silenceOnset     = time.Second
-	progressInterval = 250 * time.Millisecond
 )
 
 // scheduler has the state of one Engine.Run.
@@ -54,6 +48,7 @@ func newScheduler(e *Engine, slotCount int, emit func([]engine.Event)) *schedule
 
 // run returns the reason for which the server has failed, or that of ctx.
 func (s *scheduler) run(ctx context.Context) error {
+	defer s.returnUnsentSequences()
 	defer s.requests.Wait()
 	ctx, fail := context.WithCancelCause(ctx)
 	defer fail(nil)
@@ -71,7 +66,7 @@ func (s *scheduler) run(ctx context.Context) error {
 		case <-s.results.Ready():
 		case <-delayEnd:
 		case <-ticker.C:
-			s.reportPrefills()
+			s.reportProgress()
 		case <-ctx.Done():
 			return context.Cause(ctx)
 		}
@@ -86,6 +81,19 @@ func (s *scheduler) run(ctx context.Context) error {
 		delayEnd = s.startRequests(ctx, fail)
 		s.flushEvents()
 	}
+}
+
+// returnUnsentSequences follows a failure of the server, which the sequences that it has not got cannot have caused.
+func (s *scheduler) returnUnsentSequences() {
+	for _, command := range s.engine.commands.PopAll(nil) {
+		s.applyCommand(command)
+	}
+	for _, current := range s.sequences {
+		if !current.isSent.Load() {
+			s.closeSequence(current, fmt.Errorf("%w: the server had failed before the request", engine.ErrUnavailable))
+		}
+	}
+	s.flushEvents()
 }
 
 func (s *scheduler) flushEvents() {
@@ -132,6 +140,7 @@ func (s *scheduler) closeSequence(current *sequence, err error) {
 }
 
 func (s *scheduler) setPhase(current *sequence, next phase) {
+	current.isPrefilling = current.isPrefilling && next != phaseComplete
 	if current.phase == phaseWaiting {
 		s.waiting = slices.DeleteFunc(s.waiting, func(other *sequence) bool { return other == current })
 	}
@@ -155,7 +164,7 @@ func (s *scheduler) startRequests(ctx context.Context, fail context.CancelCauseF
 				return time.After(delay)
 			}
 		}
-		current.startedAt = time.Now()
+		current.requestProgress = requestProgress{startedAt: time.Now(), isPrefilling: true}
 		if s.requestCount++; s.requestCount == 1 {
 			s.outputAt = current.startedAt
 		}
@@ -179,6 +188,10 @@ func (s *scheduler) startRequests(ctx context.Context, fail context.CancelCauseF
 
 func (s *scheduler) applyResult(result result) {
 	current := result.sequence
+	if result.refusal != nil {
+		s.recordRefusal(current, result.refusal, result.retryAt)
+		return
+	}
 	if s.outputAt = time.Now(); result.isLast {
 		s.requestCount--
 	} else {
@@ -189,6 +202,7 @@ func (s *scheduler) applyResult(result result) {
 	case result.err != nil:
 		s.closeSequence(current, result.err)
 	case !result.isLast:
+		s.recordOutput(current, result.phase == phasePrefilling)
 		s.setPhase(current, max(current.phase, result.phase))
 		current.events = append(current.events, result.events...)
 		if len(result.events) == 0 || current.length >= current.limit {
@@ -209,25 +223,6 @@ func (s *scheduler) releaseTokens(current *sequence) {
 	if current.phase >= phaseGenerating {
 		if err := current.appendPlaceholders(); err != nil {
 			s.closeSequence(current, err)
-		}
-	}
-}
-
-// reportPrefills reports progress for the sequences without output, because most servers send nothing during a
-// prefill. It stops once the longest one should have ended, and the node's ProgressTimeout then applies.
-func (s *scheduler) reportPrefills() {
-	prefillTokens := 0
-	for _, current := range s.sequences {
-		if current.phase == phasePrefilling && current.startedAt.Sub(s.outputAt) < silenceOnset {
-			prefillTokens = max(prefillTokens, current.prefillTokens)
-		}
-	}
-	if time.Since(s.outputAt) > min(time.Duration(prefillTokens)*maxTokenPrefillTime, maxPrefillTime)+progressInterval {
-		return
-	}
-	for _, current := range s.sequences {
-		if current.phase <= phasePrefilling {
-			s.events = append(s.events, engine.Event{Kind: engine.EventProgress, ID: current.id})
 		}
 	}
 }

@@ -3,7 +3,9 @@ package upstream
 import (
 	"context"
 	"errors"
+	"fmt"
 	"math"
+	"sync/atomic"
 	"time"
 
 	"github.com/caldera-inference/tandem/engine"
@@ -22,18 +24,21 @@ const (
 
 var errAborted = errors.New("the server ended the stream before the end of the turn")
 
-// sequence belongs to the scheduler's goroutine. Only its request and encoder pass to another.
+// sequence belongs to the scheduler's goroutine. Only its request, encoder and isSent pass to another.
 type sequence struct {
 	id      engine.SequenceID
 	blocks  engine.Blocks
 	request *Request
 	encoder encoder
 	phase   phase
-	// startedAt is the start of its request.
-	createdAt, startedAt time.Time
-	cancel               context.CancelFunc
-	// prefillTokens is the number of tokens that the server is not known to have computed.
+	requestProgress
+	createdAt time.Time
+	cancel    context.CancelFunc
+	// prefillTokens is the length at the start. Placeholders do not show that this server still has their tokens.
 	prefillTokens int
+	// followsFailure is that of engine.Sequence, and isSent reports that the server may have accepted the request.
+	followsFailure bool
+	isSent         atomic.Bool
 	// isResumed reports that a client is waiting in the middle of the stream.
 	isResumed bool
 	// The context has length tokens, and may grow to limit.
@@ -52,7 +57,7 @@ func (e *Engine) newSequence(command engine.Command) (*sequence, error) {
 	length, outputCount := len(start.Tokens), len(start.Tokens)-start.OutputStart
 	s := &sequence{
 		id: command.ID, blocks: start.Blocks, createdAt: time.Now(), cancel: func() {}, isResumed: outputCount > 0,
-		prefillTokens: length - start.Blocks.Len()*tokensPerPlaceholder, length: length, limit: command.Limit,
+		prefillTokens: length, followsFailure: start.FollowsFailure, length: length, limit: command.Limit,
 		encoder: encoder{remainingCount: max(e.info.MaxContextTokens-length, 1)},
 	}
 	if start.MaxTokens > 0 {
@@ -77,12 +82,24 @@ type result struct {
 	// isLast follows the return of Driver.Generate, with err.
 	isLast bool
 	err    error
+	// refusal reports that the server is busy, and that the request is repeated at retryAt.
+	refusal error
+	retryAt time.Time
 }
 
 // generateTurn runs the request, and reports each chunk. The last waits for the end of the stream, where
 // some servers state their cached tokens.
 func (s *sequence) generateTurn(ctx context.Context, driver Driver, report func(result)) error {
-	ctx, cancel := context.WithCancelCause(ctx)
+	// Nodes that share a server notice its failure at different times, and each would count it against this turn.
+	if s.followsFailure {
+		if err := driver.CheckHealth(ctx); err != nil {
+			return fmt.Errorf("%w: %w", engine.ErrUnavailable, err)
+		}
+	}
+	s.isSent.Store(true)
+	ctx, cancel := context.WithCancelCause(withBusyObserver(ctx, func(refusal error, delay time.Duration) {
+		report(result{sequence: s, refusal: refusal, retryAt: time.Now().Add(delay)})
+	}))
 	defer cancel(nil)
 	var last []engine.Event
 	err := driver.Generate(ctx, s.request, func(chunk Chunk) {

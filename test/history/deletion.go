@@ -92,7 +92,7 @@ func (c *checker) checkRequestsAfterDeletion() {
 // checkRequestsAfterFailure checks that no request is served once a client has been told
 // that the session has failed.
 func (c *checker) checkRequestsAfterFailure() {
-	finalCodes := []wire.Code{wire.CodeSessionLost, wire.CodeProtectionLost, wire.CodeRestoreFailed}
+	finalCodes := []wire.Code{wire.CodeSessionLost, wire.CodeProtectionLost}
 	for sessionID, exchanges := range c.sessionExchanges {
 		index := slices.IndexFunc(exchanges, func(e *Exchange) bool { return slices.Contains(finalCodes, e.parseOutcome().Error.Code) })
 		if index < 0 {

@@ -210,7 +210,7 @@ func (h *callHandler) HandleEvent(id uint64, entry *wire.Entry) {
 			h.turn = nil
 		}
 		if entry.Done.Abandonment == wire.AbandonmentRestoreFailed {
-			h.endWithError(wire.CodeRestoreFailed, "no engine could continue the turn")
+			h.endWithError(wire.CodeRestoreFailed, fmt.Sprintf("no engine could continue the turn, so it has ended with event %d", id))
 			return
 		}
 		if entry.Done.Abandonment == wire.AbandonmentInvalidInput {

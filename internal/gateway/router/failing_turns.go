@@ -16,8 +16,11 @@ type failingTurn struct {
 	call *Call
 	// probationEnd is that of wire.RenderFailure.
 	probationEnd uint64
-	// refusedUntil is 0 until the turn has failed.
-	refusedUntil clock.Running
+	// hasExternalFailure reports a wire.RenderFailure.IsExternal. Only the input's second such turn refuses it.
+	hasExternalFailure bool
+	// expiresAt is 0 until a turn with the input has failed. With isRefused, the input is refused until then.
+	expiresAt clock.Running
+	isRefused bool
 }
 
 func (t failingTurn) isPending() bool {
@@ -33,12 +36,12 @@ func computeTurnDigest(request *wire.Request) uint64 {
 }
 
 // recordTurnFailure follows the loss of the sequence of call's turn.
-func (d *dispatcher) recordTurnFailure(call *Call, probationEnd uint64) {
+func (d *dispatcher) recordTurnFailure(call *Call, failure *wire.RenderFailure) {
 	if !call.isAccepted() {
 		call.turnDigest = computeTurnDigest(&call.request.Request)
 	}
 	now := d.links.GetRunTime()
-	maps.DeleteFunc(d.failingTurns, func(_ uint64, turn failingTurn) bool { return !turn.isPending() && now >= turn.refusedUntil })
+	maps.DeleteFunc(d.failingTurns, func(_ uint64, turn failingTurn) bool { return !turn.isPending() && now >= turn.expiresAt })
 	if call.turnDigest == 0 {
 		return
 	}
@@ -46,13 +49,17 @@ func (d *dispatcher) recordTurnFailure(call *Call, probationEnd uint64) {
 		d.failingTurns = map[uint64]failingTurn{}
 	}
 	call.hasFailedEngine = true
-	d.failingTurns[call.turnDigest] = failingTurn{call, probationEnd, d.failingTurns[call.turnDigest].refusedUntil}
+	turn := d.failingTurns[call.turnDigest]
+	turn.call, turn.probationEnd, turn.hasExternalFailure = call, failure.ProbationEnd, turn.hasExternalFailure || failure.IsExternal
+	d.failingTurns[call.turnDigest] = turn
 }
 
 // confirmTurnFailure follows the end of call with wire.CodeRestoreFailed.
 func (d *dispatcher) confirmTurnFailure(call *Call) {
 	if call.hasFailedEngine {
-		d.failingTurns[call.turnDigest] = failingTurn{refusedUntil: d.links.GetRunTime().Add(quarantineDuration)}
+		now, turn := d.links.GetRunTime(), d.failingTurns[call.turnDigest]
+		d.failingTurns[call.turnDigest] = failingTurn{expiresAt: now.Add(quarantineDuration), isRefused: !turn.hasExternalFailure || now < turn.expiresAt}
+		call.hasFailedEngine = false
 	}
 }
 
@@ -62,8 +69,8 @@ func (d *dispatcher) holdRepeatedTurn(call *Call) bool {
 		return false
 	}
 	switch turn := d.failingTurns[computeTurnDigest(&call.request.Request)]; {
-	case d.links.GetRunTime() < turn.refusedUntil:
-		d.refuseInput(call, "ran", turn.refusedUntil)
+	case turn.isRefused && d.links.GetRunTime() < turn.expiresAt:
+		d.refuseInput(call, "ran", turn.expiresAt)
 	case turn.isPending() && turn.call != call:
 		d.scheduleRetry(call)
 	default:

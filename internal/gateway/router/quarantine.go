@@ -102,7 +102,7 @@ func (d *dispatcher) handleRenderFailure(from *node, failure *wire.RenderFailure
 	switch call := d.byID[failure.CallID]; {
 	case call == nil:
 	case failure.ProbationEnd != 0:
-		d.recordTurnFailure(call, failure.ProbationEnd)
+		d.recordTurnFailure(call, failure)
 	case call.target == from && !call.isAccepted():
 		d.quarantine.recordFailure(d.links.GetRunTime(), &call.request.Request, failure.IsConfirmed)
 		call.request.rendering.recordFailure(d.links.GetRunTime())

@@ -1,6 +1,7 @@
 package generation
 
 import (
+	"errors"
 	"fmt"
 	"slices"
 	"time"
@@ -61,6 +62,7 @@ func (s *Scheduler) failEngine(err error) (lost []*Sequence) {
 	for _, sequence := range s.open {
 		if !sequence.isClosed && sequence.UID != 0 {
 			s.CloseSequence(sequence)
+			sequence.IsFaultExternal = errors.Is(err, engine.ErrExternalFailure)
 			lost = append(lost, sequence)
 		}
 	}

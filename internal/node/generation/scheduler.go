@@ -56,6 +56,8 @@ type Sequence struct {
 	Probation  Probation
 	// IsFaultAmbiguous reports that the engine has failed while the sequence was not its only suspect.
 	IsFaultAmbiguous bool
+	// IsFaultExternal reports that the engine has failed with engine.ErrExternalFailure.
+	IsFaultExternal bool
 
 	id engine.SequenceID
 	// The context has length tokens, of which startLength were given. The engine may extend
@@ -237,7 +239,7 @@ func (s *Scheduler) HandleOutput(now clock.Running, output *Output) (*Sequence, 
 	}
 	if err != nil {
 		s.CloseSequence(sequence)
-		s.health.needsProbe = s.health.needsProbe || !errors.Is(err, engine.ErrInvalidInput)
+		s.health.needsProbe = s.health.needsProbe || !errors.Is(err, engine.ErrInvalidInput) && !errors.Is(err, engine.ErrUnavailable)
 	}
 	if sequence.UID == 0 {
 		s.handleProbeOutput(now, output, err)

@@ -11,19 +11,26 @@ import (
 // stallMonitor detects single sequences that get no event while the engine serves others.
 type stallMonitor struct {
 	checkedAt clock.Running
-	// prefillDuration sums the intervals that have ended with a prefill's event since checkedAt.
-	// The last has ended at prefillAt.
-	prefillDuration time.Duration
-	prefillAt       clock.Running
+	// prefills has the intervals that have ended with a prefill's event since checkedAt. The last has ended at prefillAt.
+	prefills  []prefillInterval
+	prefillAt clock.Running
 	// tokenCount counts the engine's tokens, apart from each sequence's first. The tokens of a sequence
 	// in one batch of events count as one, because a single step may generate several.
 	tokenCount int
 }
 
+// prefillInterval is time in which the engine has prefilled the sequence id, and possibly later ones.
+type prefillInterval struct {
+	id       engine.SequenceID
+	duration time.Duration
+}
+
 // stall describes the time for which a sequence has had work, but no event.
 type stall struct {
-	// duration omits the prefills of others until the sequence has its first token.
+	// duration omits the prefills of earlier sequences until the sequence has its first token.
 	duration time.Duration
+	// overtakenCount later sequences have got their first token before this one.
+	overtakenCount int
 	// startTokenCount is stallMonitor.tokenCount at its start.
 	startTokenCount int
 	isStarved       bool
@@ -46,8 +53,7 @@ func (s *Scheduler) recordProgress(now clock.Running, sequence *Sequence) {
 func (s *Scheduler) recordEvent(now clock.Running, sequence *Sequence, kind engine.EventKind) {
 	m := &s.stalls
 	if sequence.length == sequence.startLength && kind != engine.EventClosed {
-		m.prefillDuration += now.Sub(max(m.prefillAt, sequence.progressAt))
-		m.prefillAt = now
+		s.recordPrefill(now, sequence, kind == engine.EventToken)
 	} else if kind == engine.EventToken && now != sequence.tokenAt {
 		m.tokenCount++
 	}
@@ -55,6 +61,23 @@ func (s *Scheduler) recordEvent(now clock.Running, sequence *Sequence, kind engi
 		sequence.tokenAt = now
 	}
 	s.recordProgress(now, sequence)
+}
+
+func (s *Scheduler) recordPrefill(now clock.Running, sequence *Sequence, isComplete bool) {
+	m := &s.stalls
+	if last := len(m.prefills) - 1; last >= 0 && now == m.prefillAt {
+		m.prefills[last].id = min(m.prefills[last].id, sequence.id)
+	} else {
+		m.prefills = append(m.prefills, prefillInterval{sequence.id, now.Sub(max(m.prefillAt, sequence.progressAt))})
+	}
+	if m.prefillAt = now; !isComplete {
+		return
+	}
+	for _, other := range s.open {
+		if other.id < sequence.id && !other.HasToken() {
+			other.stall.overtakenCount++
+		}
+	}
 }
 
 func (s *Scheduler) isCacheExceeded() bool {
@@ -68,8 +91,8 @@ func (s *Scheduler) isCacheExceeded() bool {
 	return blockCount > info.CacheTokens/info.TokensPerBlock
 }
 
-// advanceStalls returns the number of sequences that wait for their first token.
-func (s *Scheduler) advanceStalls(now clock.Running) (startingCount int) {
+// advanceStalls returns the number of sequences that have yet to import their blocks.
+func (s *Scheduler) advanceStalls(now clock.Running) (importCount int) {
 	m := &s.stalls
 	for _, sequence := range s.open {
 		if !s.hasWork(sequence) {
@@ -77,24 +100,31 @@ func (s *Scheduler) advanceStalls(now clock.Running) (startingCount int) {
 			continue
 		}
 		sequence.stall.duration += now.Sub(max(m.checkedAt, sequence.progressAt))
-		if sequence.length == sequence.startLength {
-			sequence.stall.duration = max(sequence.stall.duration-m.prefillDuration, 0)
-			startingCount++
+		if sequence.HasToken() {
+			continue
+		}
+		for _, interval := range m.prefills {
+			if interval.id < sequence.id {
+				sequence.stall.duration = max(sequence.stall.duration-interval.duration, 0)
+			}
+		}
+		if sequence.startBlockCount > 0 || s.layout.HasSnapshots() {
+			importCount++
 		}
 	}
-	m.checkedAt, m.prefillDuration = now, 0
-	return startingCount
+	m.checkedAt, m.prefills = now, m.prefills[:0]
+	return importCount
 }
 
 // checkStalls closes and returns the sessions' sequences that are stuck. If the engine does not
 // close such a sequence either, or a probe is stuck, the engine has failed and needs a restart.
 func (s *Scheduler) checkStalls(now clock.Running) (lost []*Sequence) {
-	// Each starting sequence may import its blocks for one timeout, without an event.
+	// Each import may take one timeout, without an event.
 	timeout := s.config.Engine.ProgressTimeout * time.Duration(max(s.advanceStalls(now), 1))
 	isCacheExceeded := s.isCacheExceeded()
 	for _, sequence := range s.open {
 		switch stall := &sequence.stall; {
-		case s.stalls.tokenCount-stall.startTokenCount <= 2*len(s.open):
+		case s.stalls.tokenCount-stall.startTokenCount+stall.overtakenCount <= 2*len(s.open):
 			// An engine that is only slow has not served the others twice yet.
 		case isCacheExceeded && !sequence.isClosed:
 			if stall.duration > min(timeSlice, timeout) {
@@ -106,9 +136,9 @@ func (s *Scheduler) checkStalls(now clock.Running) (lost []*Sequence) {
 			s.health.timeoutCount = restartTimeoutCount
 			return append(lost, s.failEngine(fmt.Errorf("the engine made no progress on sequence %d for %v", sequence.id, timeout))...)
 		default:
+			sequence.IsFaultAmbiguous = stall.overtakenCount > 0 // The engine may only prefer shorter prompts.
 			s.CloseSequence(sequence)
 			s.health.needsProbe = true
-			sequence.IsFaultAmbiguous = false
 			lost = append(lost, sequence)
 		}
 	}

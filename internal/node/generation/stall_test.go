@@ -40,3 +40,26 @@ func TestOnlySkippedSequenceIsStuck(t *testing.T) {
 		}
 	}
 }
+
+func TestOnlyEarlierPrefillsExcuseAStall(t *testing.T) {
+	f := newFixture(0, 0)
+	f.isStuck = true
+	earlier, waiting := f.startTurn(1), f.startTurn(1)
+	for range 20 {
+		f.runFor(100 * time.Millisecond)
+		_ = f.emitEvent(engine.Event{Kind: engine.EventProgress, ID: earlier.id})
+	}
+	_ = f.emitEvent(engine.Event{Kind: engine.EventToken, ID: earlier.id})
+	for index := range 9 {
+		if index < 5 && len(f.lost) > 0 {
+			t.Fatalf("a sequence is stuck after %d later prefills", index)
+		}
+		later := f.startTurn(1)
+		f.runSteps(1, 1, []*Sequence{later})
+		f.CloseSequence(later)
+		_ = f.emitEvent(engine.Event{Kind: engine.EventClosed, ID: later.id})
+	}
+	if !slices.Equal(f.lost, []*Sequence{waiting}) || !waiting.IsFaultAmbiguous {
+		t.Fatalf("%d sequences are stuck, expected the overtaken one with an ambiguous fault", len(f.lost))
+	}
+}

@@ -180,7 +180,7 @@ func (h *Host) HandleEngineFailure(now clock.Monotonic, err error) {
 func (h *Host) failSequences(sequences []*generation.Sequence, isRendering bool) {
 	for _, sequence := range sequences {
 		if s := h.sessions.findUser(sequence); s != nil {
-			s.HandleEngineFailure(sequence.IsFaultAmbiguous || (isRendering && sequence.IsExcusedByRendering()))
+			s.HandleEngineFailure(sequence.IsFaultAmbiguous || (isRendering && sequence.IsExcusedByRendering()), sequence.IsFaultExternal)
 		}
 	}
 }

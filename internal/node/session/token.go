@@ -38,14 +38,14 @@ func (s *Session) HandleOutput(output *generation.Output, err error) {
 	}
 }
 
-// HandleEngineFailure follows the loss of the session's sequence; see runner.Runner.RecordFault.
-func (s *Session) HandleEngineFailure(isAmbiguous bool) {
+// HandleEngineFailure follows the loss of the session's sequence; see runner.Runner.RecordFault and wire.RenderFailure.
+func (s *Session) HandleEngineFailure(isAmbiguous, isExternal bool) {
 	isSuspect := len(s.log.GetTokens()) < s.log.GetProbationEnd()
 	s.owner.runner.RecordFault(isAmbiguous)
 	if isSuspect { // Its gateways hold back requests with the same input.
 		probationEnd := s.log.CountEvents() + uint64(s.log.GetProbationEnd()-len(s.log.GetTokens()))
 		for _, c := range s.owner.publisher.ListCalls() {
-			s.node.Peers.Send(c.Gateway, &wire.RenderFailure{CallID: c.ID, ProbationEnd: probationEnd})
+			s.node.Peers.Send(c.Gateway, &wire.RenderFailure{CallID: c.ID, ProbationEnd: probationEnd, IsExternal: isExternal})
 		}
 	}
 	s.owner.requestAppend()

@@ -52,14 +52,3 @@ func (l *Log) HasOnlyRequest() bool {
 	turn := l.GetLastTurn()
 	return l.CountVisibleTurns() == 1 && !turn.IsErased && (turn.Lifetime == wire.LifetimeReplayable || (turn.HasSource && turn.Lifetime.IsStored()))
 }
-
-// HasIndependentTurns reports whether the log has several visible turns, and some turn stands for a whole
-// conversation, as in the compatible APIs. Otherwise nothing can outlast a turn that fails every engine.
-func (l *Log) HasIndependentTurns() bool {
-	for index := range l.turns {
-		if turn := &l.turns[index]; turn.HasSource || !turn.Lifetime.IsStored() {
-			return l.CountVisibleTurns() > 1
-		}
-	}
-	return false
-}

@@ -28,11 +28,12 @@ func (l *Log) FindRequestedTurn(request *wire.Request) (*Turn, wire.Reply) {
 	return nil, wire.Reply{Code: wire.CodeInvalidRequest, Message: fmt.Sprintf("operation %d is unknown", operation)}
 }
 
-// HasUnrecoverableTurn reports whether no engine could continue the last turn, and nothing can outlast it. The session
-// has then failed with wire.CodeRestoreFailed.
+// HasUnrecoverableTurn reports whether no engine could continue the only visible turn, which stands for a whole conversation,
+// as in the compatible APIs. The session has then failed with wire.CodeRestoreFailed, which passes its idempotency key on.
 func (l *Log) HasUnrecoverableTurn() bool {
 	turn := l.GetLastTurn()
-	return !turn.IsErased && l.ReadDone(turn).Abandonment == wire.AbandonmentRestoreFailed && !l.HasIndependentTurns()
+	isWholeConversation := turn.HasSource || !turn.Lifetime.IsStored()
+	return isWholeConversation && !turn.IsErased && l.ReadDone(turn).Abandonment == wire.AbandonmentRestoreFailed && l.CountVisibleTurns() == 1
 }
 
 // DescribeTurn returns the fields of a successful reply to request that depend only on the log.

@@ -9,6 +9,8 @@ type RenderFailure struct {
 	IsConfirmed bool `cbor:"2,keyasint,omitempty"`
 	// ProbationEnd is the ID of the event from which on that turn is no longer a suspect.
 	ProbationEnd uint64 `cbor:"140,keyasint,omitempty"`
+	// IsExternal, with ProbationEnd, reports an engine.ErrExternalFailure.
+	IsExternal bool `cbor:"141,keyasint,omitempty"`
 }
 
 // RenderProgress reports that the call's input is still being rendered, by a tokenizer that has just

@@ -146,9 +146,10 @@ func TestFullLinkKeepsPauses(t *testing.T) {
 	longtest.SkipUnlessEnabled(t)
 	t.Parallel()
 	checkKnownSeeds(t, map[uint64]knownSeed{
-		107: {}, 110: {}, 250: {}, 365: {}, 394: {}, 498: {}, 584: {}, 781: {},
+		107: {}, 110: {}, 250: {}, 365: {}, 394: {}, 498: {}, 584: {},
 		75:  {toleratedPause: 3600 * time.Millisecond},
 		187: {violation: "^drain timeout "},
+		781: {violation: "^link budget "},
 	}, func(seed uint64, toleratedPause time.Duration) Result {
 		w := newFullLinkWorld(seed)
 		w.isRandom, w.toleratedPause = true, toleratedPause

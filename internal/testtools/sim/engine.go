@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"slices"
@@ -70,6 +71,8 @@ type simulatedEngine struct {
 	// stuckJobCount counts those that have not returned.
 	isTokenizerStuck bool
 	stuckJobCount    int
+	// crashError, unless nil, is the failure of each crash.
+	crashError error
 	// poisonDelayTokens is the output of a poisoned sequence before it fails.
 	poisonDelayTokens int
 	// importDuration is the time in which a sequence imports its blocks, in the background.
@@ -108,7 +111,7 @@ func (e *simulatedEngine) crashEngine(downtime time.Duration) {
 		e.node.world.counts["engine crashes"]++
 		e.sequences = nil
 		e.executor.ReleaseSequences()
-		e.node.host.HandleEngineFailure(now, errInjected)
+		e.node.host.HandleEngineFailure(now, cmp.Or(e.crashError, errInjected))
 		e.becomeReady(downtime)
 	})
 }

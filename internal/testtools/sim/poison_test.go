@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/caldera-inference/tandem/engine"
 	"github.com/caldera-inference/tandem/engine/fake"
 	"github.com/caldera-inference/tandem/internal/protocol/wire"
 	"github.com/caldera-inference/tandem/internal/testtools/knownissue"
@@ -70,6 +71,18 @@ func TestInputSucceedsAfterThreeCoincidentCrashes(t *testing.T) {
 	})
 }
 
+// hasFailedTurn reports whether a turn of the session of record has ended with restore_failed.
+func (w *world) hasFailedTurn(record wire.Record) bool {
+	history := w.histories[record.UID]
+	for _, encoded := range history.epochs[history.record.Epoch].entries {
+		var entry wire.Entry
+		if _, err := entry.Decode(encoded); err == nil && entry.Done.Abandonment == wire.AbandonmentRestoreFailed {
+			return true
+		}
+	}
+	return false
+}
+
 func TestOnlyInputsThatCrashEnginesFail(t *testing.T) {
 	t.Parallel()
 	const streamCount, poisonCount = 12, 6
@@ -97,8 +110,8 @@ func TestOnlyInputsThatCrashEnginesFail(t *testing.T) {
 			w.runFor(25 * time.Second)
 			for index := range streamCount + poisonCount {
 				record := w.directory.records[formatKey(0, fmt.Sprint(index))]
-				if record.Exists() && (record.Failure != "") != (index >= streamCount) {
-					t.Errorf("seed %d: session %d has the failure %q, expected one only from index %d on", seed, index, record.Failure, streamCount)
+				if record.Exists() && (record.Failure != "" || w.hasFailedTurn(record) != (index >= streamCount)) {
+					t.Errorf("seed %d: session %d has the failure %q, expected none, and a failed turn only from index %d on", seed, index, record.Failure, streamCount)
 				}
 			}
 			if count := w.counts["engine crashes"]; count < 3 || count > 6*poisonCount {
@@ -211,6 +224,26 @@ func TestRepeatedTurnCrashesEnginesOnce(t *testing.T) {
 	}
 }
 
+func TestKilledEnginesRefuseOnlyTheThirdAttempt(t *testing.T) {
+	t.Parallel()
+	w := newSpaciousWorld(0, 4)
+	w.mode, w.poisonCrashesEngine = modeMultiple, true
+	requireNoViolation(t, w, func() {
+		w.startCluster()
+		w.faults.count++
+		for _, n := range w.nodes {
+			n.engine.crashError = engine.ErrExternalFailure
+		}
+		for index, expected := range []int{0, 0, 1} {
+			w.startPoisonedTurn(index, "text")
+			w.runFor(5 * time.Second)
+			if count := w.counts["refused inputs"]; count != expected {
+				t.Errorf("%d of %d requests were refused, expected %d", count, index+1, expected)
+			}
+		}
+	})
+}
+
 // TestInputThatCrashesEnginesLateIsStopped crashes each engine 40 tokens after the turn has started on it.
 func TestInputThatCrashesEnginesLateIsStopped(t *testing.T) {
 	t.Parallel()
@@ -221,7 +254,7 @@ func TestInputThatCrashesEnginesLateIsStopped(t *testing.T) {
 		calls := w.startBesideStreams(40)
 		w.startPoisonedTurn(0, "text")
 		w.requireStreaming(calls, 30*time.Second)
-		if w.directory.records[formatKey(0, "0")].Failure == "" {
+		if !w.hasFailedTurn(w.directory.records[formatKey(0, "0")]) {
 			violations = append(violations, fmt.Sprintf("the turn has crashed %d engines, and still runs", w.counts["engine crashes"]))
 		}
 	})

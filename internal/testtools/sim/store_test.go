@@ -356,18 +356,22 @@ func TestIdleSessionsLeaveBeforeLogsFillTheMemory(t *testing.T) {
 	})
 }
 
-func TestSessionThatFailedInTheEnginesStaysFailedInTheStore(t *testing.T) {
+func TestStoredSessionOutlastsTurnThatFailedInTheEngines(t *testing.T) {
 	runStoreScript(t, func(w *world) { w.poisonCrashesEngine = false }, func(w *world) {
 		w.faults.count++
 		request := newStoredCreate(storedKey, 10)
 		request.Seed = poisonSeed
 		w.startStoreCall(w.gateways[0], request, nil)
 		w.runFor(30 * time.Second)
-		doneID := w.loadStoredSession(storedKey).Log.CountEvents()
-		for range 2 { // The first turn frees the failed record.
-			w.requestOutcome(wire.Request{Operation: wire.OperationStatus, Key: storedKey}, wire.CodeRestoreFailed, 0)
-			w.requestOutcome(wire.Request{Operation: wire.OperationTurn, Key: storedKey, After: doneID, MaxTokens: 1}, wire.CodeRestoreFailed, 0)
+		log := &w.loadStoredSession(storedKey).Log
+		if done := log.ReadDone(log.GetLastTurn()); done.Abandonment != wire.AbandonmentRestoreFailed {
+			w.failCheck("wrong outcome", "the turn has ended with %+v, expected AbandonmentRestoreFailed", done)
 		}
+		w.requestOutcome(wire.Request{Operation: wire.OperationStatus, Key: storedKey}, wire.CodeOK, 0)
+		for _, n := range w.nodes {
+			n.engine.poisonDelayTokens = 100 // The next turn has the same seed.
+		}
+		w.requestOutcome(wire.Request{Operation: wire.OperationTurn, Key: storedKey, After: log.CountEvents(), MaxTokens: 1}, wire.CodeOK, log.CountEvents()+2)
 		w.requestOutcome(wire.Request{Operation: wire.OperationDelete, Key: storedKey}, wire.CodeOK, 0)
 		w.requestOutcome(newStoredCreate(storedKey, 1), wire.CodeOK, 2)
 	})

@@ -286,8 +286,8 @@ func TestInputThatFailsEnginesLateIsBilled(t *testing.T) {
 			call := w.startCallAt(w.gateways[0], wire.Request{Operation: wire.OperationCreate, Key: "key", Model: fake.Model, MaxTokens: 600, Seed: poisonSeed, HasSeed: true})
 			w.runFor(25 * time.Second)
 			records := w.listUsageRecords()
-			if failure := w.directory.records["key"].Failure; failure != wire.CodeRestoreFailed || len(records) != expectedCount {
-				w.failCheck("usage", "the failure is %q and the records are %+v, expected restore_failed and %d", failure, records, expectedCount)
+			if done := findLastDone(w, call); done.Abandonment != wire.AbandonmentRestoreFailed || len(records) != expectedCount {
+				w.failCheck("usage", "the turn has ended with %+v and the records are %+v, expected restore_failed and %d", done, records, expectedCount)
 			}
 			tokenCount := countReceivedTokens(call)
 			if len(records) > 0 && (records[0].Cause != telemetry.Cause(wire.CodeRestoreFailed) || records[0].Turn.Done.OutputTokens < tokenCount) {

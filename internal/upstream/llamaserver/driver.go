@@ -83,7 +83,7 @@ func (d *driver) Describe(ctx context.Context, models []upstream.Model) (descrip
 	}, nil
 }
 
-func (d *driver) CheckHealth(ctx context.Context) error { return d.client.GetJSON(ctx, "/health", nil) }
+func (d *driver) CheckHealth(ctx context.Context) error { return d.client.CheckHealth(ctx, "/health") }
 
 func (d *driver) Render(ctx context.Context, input engine.Input) ([]uint32, error) {
 	model := d.model.Load()

@@ -155,6 +155,7 @@ func (d *driver) Generate(ctx context.Context, request *upstream.Request, emit f
 		if len(g.tokens) > len(body.Prompt) {
 			futileCount = -1
 		}
+		emit(upstream.Chunk{IsPrefilling: true})
 		body.Seed, body.MaxTokens, g.isRepeated = body.Seed+1, g.remainingCount+characterSlack, true
 	}
 	if isOverflow(err) {

@@ -66,6 +66,8 @@ type Server struct {
 	requests          []Request
 	openRequestCount  int
 	unavailableRoutes []string
+	// refusals has the statuses of the next requests for /completion.
+	refusals []int
 }
 
 // Start returns a server that ends with the test.
@@ -110,6 +112,9 @@ func (s *Server) RemoveRoute(path string) {
 	s.withLock(func() { s.unavailableRoutes = append(s.unavailableRoutes, path) })
 }
 
+// RefuseCompletions answers one request for /completion with each of statuses.
+func (s *Server) RefuseCompletions(statuses ...int) { s.withLock(func() { s.refusals = statuses }) }
+
 // ListRequests returns all requests for /completion, and the number that are still running.
 func (s *Server) ListRequests() (requests []Request, openCount int) {
 	s.withLock(func() { requests, openCount = slices.Clone(s.requests), s.openRequestCount })
@@ -141,13 +146,18 @@ func writeError(writer http.ResponseWriter, status int, message string) {
 
 func (s *Server) serveRequest(writer http.ResponseWriter, request *http.Request) {
 	s.waitUntilRunning(request)
-	path, contextTokens := request.URL.Path, 0
+	path, contextTokens, refusal := request.URL.Path, 0, 0
 	s.withLock(func() {
 		if contextTokens = s.contextTokens; slices.Contains(s.unavailableRoutes, path) {
 			path = ""
 		}
+		if path == "/completion" && len(s.refusals) > 0 {
+			refusal, s.refusals = s.refusals[0], s.refusals[1:]
+		}
 	})
 	switch {
+	case refusal != 0:
+		writeError(writer, refusal, "The server is busy")
 	case path == "/health":
 		writeJSON(writer, http.StatusOK, object{"status": "ok"})
 	case path == "/v1/models":

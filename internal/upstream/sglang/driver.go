@@ -68,7 +68,7 @@ func (d *driver) Describe(ctx context.Context, models []upstream.Model) (descrip
 }
 
 // CheckHealth avoids /health, which generates a token and takes at least a second.
-func (d *driver) CheckHealth(ctx context.Context) error { return d.client.GetJSON(ctx, "/ready", nil) }
+func (d *driver) CheckHealth(ctx context.Context) error { return d.client.CheckHealth(ctx, "/ready") }
 
 func (d *driver) Render(ctx context.Context, input engine.Input) ([]uint32, error) {
 	s := d.server.Load()

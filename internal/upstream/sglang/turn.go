@@ -303,7 +303,7 @@ func (t *turn) startProgressChecks(ctx context.Context) (stopChecks func()) {
 				return
 			case <-time.After(progressCheckInterval):
 			}
-			if t.client.GetJSON(ctx, "/health", nil) == nil {
+			if t.client.CheckHealth(ctx, "/health") == nil {
 				t.emit(upstream.Chunk{IsPrefilling: true}) // The phase is unknown, and this one is the earlier.
 			}
 		}

@@ -84,7 +84,7 @@ func (d *driver) Describe(ctx context.Context, models []upstream.Model) (upstrea
 }
 
 func (d *driver) CheckHealth(ctx context.Context) error {
-	return d.client.GetJSON(ctx, "/health", nil)
+	return d.client.CheckHealth(ctx, "/health")
 }
 
 func (d *driver) Render(ctx context.Context, input engine.Input) ([]uint32, error) {

@@ -53,7 +53,11 @@ func (r *Runner) HandleOutput(output *generation.Output, err error) Outcome {
 	}
 	if err != nil && r.log.IsRunning() {
 		r.reporter.ReportEvent(telemetry.EventEngineFailed, telemetry.Cause(err.Error()))
-		r.RecordFault(false)
+		if errors.Is(err, engine.ErrUnavailable) {
+			r.failSequence()
+		} else {
+			r.RecordFault(false)
+		}
 		return OutcomeFailed
 	}
 	if !isToken {

@@ -207,6 +207,7 @@ func (r *Runner) startSequence() {
 		Model: log.GetModel(), Seed: request.Seed, IsRaw: request.PromptForm.IsRaw(),
 		Tokens: log.ShareTokens(), OutputStart: turn.OutputStart, MaxTokens: turn.MaxTokens, State: slices.Clone(r.state),
 		IsRebuild: reusedCount < log.CountSettledBlocks(), CacheScope: r.blocks.ComputeCacheScope(), IsDefaultScope: r.blocks.IsDefaultScope(),
+		FollowsFailure: log.CountFaults() > 0 || r.HasFailed(),
 	}
 	start.Parameters, start.Images = log.ReadEngineInput(turn)
 	snapshotHandles, givenCount := r.prepareRestore(start)
@@ -258,9 +259,13 @@ func (r *Runner) appendDone(done wire.Done) {
 
 // RecordFault follows a failure of the sequence, which with isAmbiguous another input may have caused.
 func (r *Runner) RecordFault(isAmbiguous bool) {
+	r.failSequence()
+	r.log.AppendEntry(&wire.Entry{Kind: wire.EntryFault, IsAmbiguous: isAmbiguous})
+}
+
+func (r *Runner) failSequence() {
 	r.CloseSequence()
 	r.failedAt = r.services.Now.Running
-	r.log.AppendEntry(&wire.Entry{Kind: wire.EntryFault, IsAmbiguous: isAmbiguous})
 }
 
 // Prefetch loads what the next token will touch into the CPU's cache.

@@ -170,7 +170,7 @@ func TestExactEngineYieldsNoTokenFromAWrongRebuild(t *testing.T) {
 	}
 }
 
-func TestThirdFailureWithoutProgressEndsTheSession(t *testing.T) {
+func TestThirdFailureWithoutProgressEndsTheTurn(t *testing.T) {
 	f := newFixture(nodetest.NewNode(1))
 	for index, expected := range []Phase{PhaseWaiting, PhaseWaiting, PhaseWaiting, PhaseUnrecoverable} {
 		f.requirePhase(t, PhaseRunning)
@@ -182,6 +182,17 @@ func TestThirdFailureWithoutProgressEndsTheSession(t *testing.T) {
 		f.emitEvent(token, 0, 0)
 		f.emitEvent(engine.Event{Kind: engine.EventClosed}, 0, 0)
 		f.requirePhase(t, expected)
+		f.AdvanceClocks(localRetryDelay)
+	}
+}
+
+func TestUnavailableEngineCountsNoFault(t *testing.T) {
+	f := newFixture(nodetest.NewNode(1))
+	for index := range 5 {
+		f.requirePhase(t, PhaseRunning)
+		nodetest.RequireEqual(t, "FollowsFailure", f.start.Sequence.FollowsFailure, index > 0)
+		nodetest.RequireEqual(t, "outcome", f.emitEvent(engine.Event{Kind: engine.EventClosed, Err: engine.ErrUnavailable}, 0, 0), OutcomeFailed)
+		nodetest.RequireEqual(t, "faults", f.Log.CountFaults(), 0)
 		f.AdvanceClocks(localRetryDelay)
 	}
 }
