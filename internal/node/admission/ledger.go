@@ -68,10 +68,10 @@ type Usage struct {
 // Share sums sessions.
 type Share struct {
 	Streams, Blocks, TurnBlocks int
-	// LogOnlyStreams is a part of Streams.
-	LogOnlyStreams int
-	Restore        restorelimit.Cost
-	CopyDelay      time.Duration
+	// LogOnlyStreams is a part of Streams, and LogOnlyBlocks of TurnBlocks.
+	LogOnlyStreams, LogOnlyBlocks int
+	Restore                       restorelimit.Cost
+	CopyDelay                     time.Duration
 	// flex is the part with Usage.IsFlex.
 	flex flexShare
 }
@@ -87,6 +87,7 @@ func (s *Share) add(usage *Usage, sign int) {
 	s.CopyDelay += time.Duration(sign) * usage.CopyDelay
 	if usage.IsLogOnly {
 		s.LogOnlyStreams += sign * usage.Streams
+		s.LogOnlyBlocks += sign * usage.TurnBlocks
 	}
 	if usage.IsFlex {
 		s.flex.add(usage, sign)

@@ -151,6 +151,9 @@ func (l *Ledger) FindShortage(claim *Claim) wire.Resource {
 		if shortage = cmp.Or(shortage, l.findRestoreShortage(claim), view.findCacheShortage(claim)); shortage != "" {
 			return shortage
 		}
+		if claim.Priority < wire.AdmissionRepair && l.lacksRebuildMemory() {
+			return wire.ResourceMemory
+		}
 	}
 	if l.GetReservedBytes() <= claim.ReservedBefore {
 		return ""

@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"bytes"
 	"fmt"
 	"testing"
 	"time"
@@ -132,6 +133,31 @@ func TestLogProtectionCopiesNoBlocks(t *testing.T) {
 		}
 		if count := w.sumStats(func(stats host.Stats) int { return int(stats.BlocksReceived) + stats.Repairing }); count > 0 {
 			t.Errorf("%d blocks were copied or sessions are repairing", count)
+		}
+	})
+}
+
+// TestAdmittedLogProtectedTurnsSurviveACrash admits turns of over a third of a node's memory until they are refused.
+func TestAdmittedLogProtectedTurnsSurviveACrash(t *testing.T) {
+	t.Parallel()
+	const promptTokens = 10_000
+	w := newRestoreWorld(1000)
+	w.nodeCount, w.rackCount, w.logOnlyTenantCount, w.allowsRefusals = 6, 6, maxTenantCount, true
+	w.config.MemoryBytes = promptTokens / fake.TokensPerBlock * int64(w.config.Engine.BlockSize) * 29 / 10
+	requireNoViolation(t, w, func() {
+		w.startCluster()
+		var admitted []*clientCall
+		for index := range 4 * w.nodeCount {
+			input := bytes.Repeat([]byte{byte(index + 1)}, promptTokens*wire.TokenSize)
+			call := w.startCallAt(w.gateways[0], wire.Request{Operation: wire.OperationCreate, Key: fmt.Sprint("key-", index), Model: fake.Model, MaxTokens: 500, Input: input, IsLogOnly: true})
+			if w.runFor(200 * time.Millisecond); !call.hasEnded {
+				admitted = append(admitted, call)
+			}
+		}
+		w.crashNodes(w.findOwner(admitted[0]))
+		w.runFor(3 * time.Second)
+		if count := w.sumStats(func(stats host.Stats) int { return stats.AwaitingMemory }); count > 0 || len(admitted) < w.nodeCount {
+			t.Errorf("%d of %d admitted turns wait for memory, expected 0 of at least %d", count, len(admitted), w.nodeCount)
 		}
 	})
 }
