@@ -30,6 +30,7 @@ func (c *Client) readNodeSnapshot() (nodeSnapshot, error) {
 		return nodeSnapshot{}, fmt.Errorf("read the nodes for a precondition: %w", err)
 	}
 	registered, departed := decodeRoster(response)
+	departed = slices.DeleteFunc(departed, func(entry RosterEntry) bool { return entry.HasExited })
 	snapshot := nodeSnapshot{revision: response.Header.GetRevision(), departed: listRecoverableNodes(departed)}
 	for _, pair := range registered {
 		member, err := decodeMember(pair.Value)

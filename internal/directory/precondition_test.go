@@ -37,8 +37,13 @@ func TestSwapRequiresItsPrecondition(t *testing.T) {
 	openClient(t, endpoints...).registerNode(4, "new name")
 	waitUntil(t, "the new name replaces the departed node", func() bool { return len(client.requireRoster().Departed) == 0 })
 	expectConflicts("replaced", wire.Precondition{Ended: second, Unknown: second}, 2)
-	other.registerNode(3, "second")
+	deregister = other.registerNode(3, "second")
 	expectConflicts("restarted", wire.Precondition{Ended: second, Unknown: second})
+	third, successor := []wire.MemberID{3}, client.requireRoster().Members[2]
+	deregister()
+	expectConflicts("refusing", wire.Precondition{Ended: third, Unknown: third}, 3)
+	assertNoError(t, client.MarkExited(t.Context(), successor))
+	expectConflicts("exited", wire.Precondition{Ended: third, Unknown: third})
 }
 
 // TestRegistrationInvalidatesDelayedSwap lets a node register and leave again between the

@@ -33,6 +33,8 @@ type RosterEntry struct {
 	Address   string          `json:"address,omitempty"`
 	Models    []string        `json:"models,omitempty"`
 	IsDrained bool            `json:"drained,omitempty"`
+	// HasExited is the proof that the process has ended without a drain.
+	HasExited bool `json:"exited,omitempty"`
 }
 
 // Roster holds the registered members, ordered by kind and name, and the entries of
@@ -145,11 +147,22 @@ func (c *Client) MarkDrained(ctx context.Context, member *wire.Member) error {
 	if err != nil {
 		return err
 	}
-	entry := newRosterEntry(member)
-	key := entry.formatKey(rosterPrefix)
-	isUnchanged := requireValue(key, pb.Compare_EQUAL, entry.encodeValue())
-	entry.IsDrained = true
-	return c.commitOperations(ctx, newConditionalWrite(key, newPut(key, entry.encodeValue(), lease.ID), isUnchanged))
+	drained := newRosterEntry(member)
+	drained.IsDrained = true
+	return c.commitOperations(ctx, newEntryUpdate(rosterPrefix, member, drained, lease.ID))
+}
+
+// MarkExited records that the process of member has ended, unless it has a successor.
+func (c *Client) MarkExited(ctx context.Context, member *wire.Member) error {
+	exited := newRosterEntry(member)
+	exited.HasExited = true
+	return c.commitOperations(ctx, newEntryUpdate(rosterPrefix, member, exited, 0), newEntryUpdate(replacedPrefix, member, exited, 0))
+}
+
+// newEntryUpdate replaces the entry that member has registered by updated.
+func newEntryUpdate(prefix string, member *wire.Member, updated RosterEntry, leaseID int64) *pb.RequestOp {
+	key := updated.formatKey(prefix)
+	return newConditionalWrite(key, newPut(key, updated.encodeValue(), leaseID), requireValue(key, pb.Compare_EQUAL, newRosterEntry(member).encodeValue()))
 }
 
 // ForgetMember removes entry from the roster, unless its name is registered again.

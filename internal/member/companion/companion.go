@@ -4,8 +4,8 @@
 // Linux frees a process's memory before it closes its files, which takes up to
 // seconds for a node. The companion is a child process that shares the member's
 // address space and none of its files. The member's exit therefore frees nothing,
-// and its connections and listeners close at once. The companion then exits and
-// frees the memory. It sends nothing, so its own death has no effect on peers.
+// and its connections and listeners close at once. The companion then frees the memory, and
+// may run a command that reports the exit. Its own death has no effect on peers.
 // See journal/crash-notification.md.
 package companion
 
@@ -21,11 +21,12 @@ import (
 const restartDelay = 100 * time.Millisecond
 
 // Start keeps a companion of this process running until stop is called. It does
-// nothing on platforms other than Linux on amd64.
-func Start(logger *slog.Logger) (stop func()) {
+// nothing on platforms other than Linux on amd64. If the process ends before stop, the companion
+// executes the same binary with the argument vector exitCommand, unless that is nil.
+func Start(logger *slog.Logger, exitCommand []string) (stop func()) {
 	ctx, cancel := context.WithCancel(context.Background())
 	var supervisor sync.WaitGroup
-	supervisor.Go(func() { superviseProcess(ctx, logger) })
+	supervisor.Go(func() { superviseProcess(ctx, logger, exitCommand) })
 	return func() {
 		cancel()
 		supervisor.Wait()
@@ -34,9 +35,9 @@ func Start(logger *slog.Logger) (stop func()) {
 
 var errUnsupportedPlatform = errors.New("no companion on this platform")
 
-func superviseProcess(ctx context.Context, logger *slog.Logger) {
+func superviseProcess(ctx context.Context, logger *slog.Logger, exitCommand []string) {
 	for {
-		err := runProcess(ctx)
+		err := runProcess(ctx, exitCommand)
 		if ctx.Err() != nil || errors.Is(err, errUnsupportedPlatform) {
 			return
 		}

@@ -45,7 +45,7 @@ func runMember() error {
 	}
 	defer listener.Close()
 	if *hasCompanion {
-		defer Start(slog.Default())()
+		defer Start(slog.Default(), nil)()
 	}
 	if err := allocateMemory(); err != nil {
 		return err

@@ -33,7 +33,7 @@ type systemCall [4]uintptr
 func cloneAndRun(flags uintptr, program *systemCall) int
 
 // runProcess starts a companion and waits for its exit, which the end of ctx causes.
-func runProcess(ctx context.Context) error {
+func runProcess(ctx context.Context, exitCommand []string) error {
 	// Without close_range (Linux 5.9), the companion would keep the sockets open.
 	if err := unix.CloseRange(math.MaxUint32, math.MaxUint32, 0); err != nil {
 		return os.NewSyscallError("close_range", err)
@@ -51,7 +51,7 @@ func runProcess(ctx context.Context) error {
 	var pinner runtime.Pinner
 	defer pinner.Unpin()
 
-	process, err := startProcess(buildProgram(&pinner, reader.Fd(), cpu))
+	process, err := startProcess(buildProgram(&pinner, reader.Fd(), cpu, exitCommand))
 	if err != nil {
 		return err
 	}
@@ -77,30 +77,37 @@ func selectCPU() (*unix.CPUSet, error) {
 	return &set, nil
 }
 
-// buildProgram returns the system calls of a companion that exits at the end of file
-// of pipe. pinner keeps them and their arguments in memory.
-func buildProgram(pinner *runtime.Pinner, pipe uintptr, cpu *unix.CPUSet) []systemCall {
+// buildProgram returns the system calls of a companion that executes exitCommand, or exits, at the
+// end of file of pipe. pinner keeps them and their arguments in memory.
+func buildProgram(pinner *runtime.Pinner, pipe uintptr, cpu *unix.CPUSet, exitCommand []string) []systemCall {
 	pinAddress := func(pointer unsafe.Pointer) uintptr {
 		pinner.Pin(pointer)
 		return uintptr(pointer)
 	}
-	name := []byte(processName + "\x00")
+	pinString := func(text string) uintptr { return pinAddress(unsafe.Pointer(&[]byte(text + "\x00")[0])) }
+	pinVector := func(texts []string) uintptr {
+		addresses := make([]uintptr, len(texts)+1)
+		for index, text := range texts {
+			addresses[index] = pinString(text)
+		}
+		return pinAddress(unsafe.Pointer(&addresses[0]))
+	}
 	setup := []systemCall{
 		{unix.SYS_DUP3, pipe, 0},
 		{unix.SYS_CLOSE_RANGE, 1, math.MaxUint32},
 		// A signal to the member's process group then misses the companion.
 		{unix.SYS_SETPGID},
-		{unix.SYS_PRCTL, unix.PR_SET_NAME, pinAddress(unsafe.Pointer(&name[0]))},
+		{unix.SYS_PRCTL, unix.PR_SET_NAME, pinString(processName)},
 		// A batch thread does not preempt the thread that is closing the sockets.
 		{unix.SYS_SCHED_SETSCHEDULER, 0, unix.SCHED_BATCH, pinAddress(unsafe.Pointer(new(int32)))},
 		{unix.SYS_SCHED_SETAFFINITY, 0, unsafe.Sizeof(*cpu), pinAddress(unsafe.Pointer(cpu))},
 	}
 	clones := slices.Repeat([]systemCall{{unix.SYS_CLONE, threadFlags}}, threadDoublings)
-	wait := []systemCall{
-		{unix.SYS_READ, 0, pinAddress(unsafe.Pointer(new(byte))), 1},
-		{unix.SYS_EXIT_GROUP},
+	program := slices.Concat(setup, clones, []systemCall{{unix.SYS_READ, 0, pinAddress(unsafe.Pointer(new(byte))), 1}})
+	if exitCommand != nil { // The first thread's execve ends the others.
+		program = append(program, systemCall{unix.SYS_EXECVE, pinString("/proc/self/exe"), pinVector(exitCommand), pinVector(os.Environ())})
 	}
-	program := slices.Concat(setup, clones, wait)
+	program = append(program, systemCall{unix.SYS_EXIT_GROUP})
 	pinner.Pin(&program[0])
 	return program
 }

@@ -4,4 +4,4 @@ package companion
 
 import "context"
 
-func runProcess(context.Context) error { return errUnsupportedPlatform }
+func runProcess(context.Context, []string) error { return errUnsupportedPlatform }

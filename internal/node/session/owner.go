@@ -186,6 +186,12 @@ func (o *owner) reconcile() clock.Monotonic {
 	return next
 }
 
+// mayRelease reports whether the owner may release committed events, given a lease.
+func (o *owner) mayRelease() bool {
+	n := o.session.node
+	return o.followers.MayRelease() && !n.Directory.MayCountAsEnded(n.Now.Monotonic) // rule 13
+}
+
 // isBusy reports whether a call or an Append is in progress.
 func (o *owner) isBusy() bool {
 	return o.needsAppend || o.hasNewOutput || o.followers.HasUncommitted() || o.hasCalls()
@@ -218,7 +224,7 @@ func (o *owner) reconcileGateways() {
 		hasExpired := o.publisher.ExpireGateways(n.Now.Monotonic)
 		o.needsAppend = o.needsAppend || hasExpired
 	}
-	if !s.isSealed() && (!s.log.IsRunning() || o.canRunTurn()) {
+	if !s.isSealed() && !n.Directory.MayCountAsEnded(n.Now.Monotonic) && (!s.log.IsRunning() || o.canRunTurn()) {
 		o.blockedSince = 0
 		s.isRequested = s.isRequested && o.followers.FindFailedMember() != 0
 		return
@@ -226,7 +232,7 @@ func (o *owner) reconcileGateways() {
 	o.blockedSince = cmp.Or(o.blockedSince, n.Now.Running)
 	switch {
 	case !o.isBlocked():
-	case s.isSealed() || !o.followers.MayRelease():
+	case s.isSealed() || !o.mayRelease():
 		o.redirectCalls()
 	default:
 		o.publisher.RedirectTurnCalls(n.Now.Monotonic, s.log.GetLastTurn().After)

@@ -38,7 +38,7 @@ func (o *owner) blocksCall(c *call.Call) bool {
 		return false
 	}
 	turn, refusal := c.FindTurn(&o.session.log)
-	return refusal.Code == wire.CodeOK && (turn == nil || turn.DoneID == 0 || !o.followers.MayRelease())
+	return refusal.Code == wire.CodeOK && (turn == nil || turn.DoneID == 0 || !o.mayRelease())
 }
 
 func (o *owner) serveCall(c *call.Call) {

@@ -9,7 +9,7 @@ import (
 )
 
 const (
-	// minRefusalDuration is for how long a firewall may refuse a running peer's connections.
+	// minRefusalDuration keeps brief refusals from making the directory look for a proof of the peer's exit.
 	minRefusalDuration = wire.RegistrationTTL
 	// refusalTimeout is the time in which a ping to an ended process causes a refusal. It allows
 	// for a dial that times out, and for the transport's longest interval between dials.

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/caldera-inference/tandem/internal/protocol/clock"
+	"github.com/caldera-inference/tandem/internal/protocol/membership"
 	"github.com/caldera-inference/tandem/internal/protocol/wire"
 )
 
@@ -18,6 +19,9 @@ const (
 	// forwardTimeout exceeds the longest directory request by a round trip.
 	forwardTimeout = 2200 * time.Millisecond
 )
+
+// MaxUnregisteredDuration ends before membership.ReturnTimeout, even if two clocks differ by 5%.
+const MaxUnregisteredDuration = membership.ReturnTimeout * 9 / 10
 
 var errForwardTimeout = errors.New("a forwarded directory request got no answer")
 
@@ -74,7 +78,9 @@ func New(directory Directory, sender wire.Sender) *Client {
 // SetRegistration records a registration or its renewal, or with 0 its end.
 func (c *Client) SetRegistration(now clock.Running, registration wire.Registration, validUntil clock.Monotonic) {
 	c.registration = registration
-	c.validUntil = validUntil
+	if registration != 0 {
+		c.validUntil = validUntil
+	}
 	c.connectedUntil = now.Add(renewalTimeout)
 }
 
@@ -84,6 +90,12 @@ func (c *Client) GetRegistration() wire.Registration { return c.registration }
 // IsRegisteredAs reports whether registration is certain to be valid at now.
 func (c *Client) IsRegisteredAs(now clock.Monotonic, registration wire.Registration) bool {
 	return registration != 0 && registration == c.registration && now < c.validUntil
+}
+
+// MayCountAsEnded reports whether the node has had no registration for so long that other members can soon
+// declare its sessions lost (rule 13). It must then release no event, because their IDs can get new sessions.
+func (c *Client) MayCountAsEnded(now clock.Monotonic) bool {
+	return c.validUntil != 0 && now.Sub(c.validUntil) >= MaxUnregisteredDuration
 }
 
 // IsConnected reports whether the node is registered and the directory answers it.

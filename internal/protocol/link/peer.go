@@ -64,16 +64,13 @@ func (p *Peer[State]) resolveMember() {
 	p.Registered = isRegistered
 }
 
-// HasCrashed reports whether the peer has no registration, and keeps refusing connections since then.
-func (p *Peer[State]) HasCrashed() bool { return !p.Registered && p.KeepsRefusing(p.departedAt) }
-
-// HasEnded reports whether the peer's process appears to be gone, and its sessions with it: it has
-// crashed, or has no registration and is silent. Silence counts only once another node has taken the
+// HasEnded reports whether the peer's process appears to be gone, and its sessions with it: it has no
+// registration, and keeps refusing connections or is silent. Silence counts only once another node has taken the
 // peer's name, or once it has lasted for membership.ReturnTimeout. The membership may be outdated,
-// so a final error also needs Table.NewPrecondition.
+// and a firewall can refuse, so a final error also needs Table.NewPrecondition.
 func (p *Peer[State]) HasEnded() bool {
 	mayReturn := p.table.members.IsExpected(p.table.GetRunTime(), p.ID)
-	return !p.Registered && (p.HasCrashed() || (p.IsSuspected() && !mayReturn)) // rule 13
+	return !p.Registered && (p.KeepsRefusing(p.departedAt) || (p.IsSuspected() && !mayReturn)) // rule 13
 }
 
 // Send adds message to the next frame. It does not retain message.

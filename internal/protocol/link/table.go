@@ -107,9 +107,7 @@ func (t *Table[State]) ListRegisteredNodes() []wire.MemberID { return t.members.
 
 // NewPrecondition returns what the directory must verify of the nodes in ended, for which Peer.HasEnded holds.
 func (t *Table[State]) NewPrecondition(ended []wire.MemberID) *wire.Precondition {
-	unknown := slices.DeleteFunc(slices.Clone(ended), func(id wire.MemberID) bool {
-		return t.GetPeer(id).HasCrashed() || t.members.HasExpired(t.GetRunTime(), id)
-	})
+	unknown := slices.DeleteFunc(slices.Clone(ended), func(id wire.MemberID) bool { return t.members.HasExpired(t.GetRunTime(), id) })
 	return &wire.Precondition{Ended: ended, Unknown: unknown}
 }
 

@@ -7,8 +7,8 @@ import "slices"
 type Precondition struct {
 	// Ended nodes must have no registration.
 	Ended []MemberID
-	// Unknown are those of Ended that the proposer could not dial, because its view lacks them.
-	// Each must have drained, or have lost its name to another process.
+	// Unknown are those of Ended whose membership.ReturnTimeout the proposer has not seen expire.
+	// Each must have drained, have a report of its exit, or have lost its name to another process.
 	Unknown []MemberID
 	// AllNodes, unless it is nil, is sorted and must include every registered node.
 	AllNodes []MemberID

@@ -169,7 +169,7 @@ func (w *world) applyRequest(from *process, request *wire.DirectoryRequest) wire
 	record, isRegistered := d.records[request.Key], d.registrations[request.Registration]
 	permit := request.Permit
 	isPermitted := d.registrations[permit.Registration] && permit.Number > d.revokedPermits[permit.Registration]
-	conflicts := d.listConflicts(request.Precondition)
+	conflicts := w.listConflicts(request.Precondition)
 	switch {
 	case len(conflicts) > 0:
 		w.counts["failed preconditions"]++
@@ -195,11 +195,14 @@ func (w *world) applyRequest(from *process, request *wire.DirectoryRequest) wire
 	return wire.DirectoryResult{Record: record, Version: formatVersion(record), RegistrationEnded: request.Registration != 0 && !isRegistered, Conflicts: conflicts}
 }
 
-func (d *directory) listConflicts(precondition *wire.Precondition) []*wire.Member {
+func (w *world) listConflicts(precondition *wire.Precondition) []*wire.Member {
 	if precondition == nil {
 		return nil
 	}
-	departed := slices.DeleteFunc(slices.Clone(d.roster), func(member *wire.Member) bool { return slices.Contains(d.members, member) })
+	d := &w.directory
+	departed := slices.DeleteFunc(slices.Clone(d.roster), func(member *wire.Member) bool {
+		return slices.Contains(d.members, member) || w.processes[member.ID].hasExitReport
+	})
 	return precondition.ListConflicts(d.members, departed)
 }
 

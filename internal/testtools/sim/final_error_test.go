@@ -119,6 +119,11 @@ func TestOutdatedViewLosesNoSession(t *testing.T) {
 				f.addDirectoryFault(n.member.Name, false)
 			}
 		}},
+		{"a firewall refuses all nodes' connections to the gateways and the directory", 3, func(f *fault) {
+			f.startStreams(4)
+			f.refuseLinks(func(from, to *wire.Member) bool { return from.Kind != to.Kind })
+			f.cutNodesFromDirectory()
+		}},
 		{"gateways start while no node reaches the directory", 4, func(f *fault) {
 			f.cutNodesFromDirectory()
 			f.runFor(8 * time.Second)
@@ -171,8 +176,8 @@ func TestOutdatedViewLosesNoSession(t *testing.T) {
 	}
 }
 
-// TestNewGatewayReportsLoss asks a gateway that has never seen the nodes registered. It may
-// report a crash only after 5 s of refusals, and must do so before its calls time out.
+// TestNewGatewayReportsLoss asks a gateway that has never seen the nodes registered. It must
+// report a crash that the directory has recorded at once, and silence only after membership.ReturnTimeout.
 func TestNewGatewayReportsLoss(t *testing.T) {
 	t.Parallel()
 	for _, isPoweredOff := range []bool{false, true} {
@@ -199,9 +204,9 @@ func TestNewGatewayReportsLoss(t *testing.T) {
 				w.runFor(startupDuration)
 			}
 		})
-		expected := []int{0, idleSessionCount, idleSessionCount, idleSessionCount}
+		expected := []int{idleSessionCount, idleSessionCount, idleSessionCount, idleSessionCount}
 		if isPoweredOff {
-			expected[1] = 0
+			expected[0], expected[1] = 0, 0
 		}
 		if result.Violation != nil || !slices.Equal(failedCounts, expected) {
 			t.Errorf("isPoweredOff %t: %v sessions have failed, expected %v; violation %v", isPoweredOff, failedCounts, expected, result.Violation)

@@ -252,8 +252,7 @@ func (w *world) checkFailure(from *process, record wire.Record, code wire.Code) 
 	w.counts["final "+string(code)]++
 	hasSurvivor := slices.ContainsFunc(record.ListMembers(), func(id wire.MemberID) bool {
 		member := w.processes[id]
-		looksCrashed := member.hasRefused && !slices.Contains(w.directory.members, &member.member)
-		return member != from && !member.isDead && !looksCrashed
+		return member != from && !member.isDead && !member.hasExitReport
 	})
 	hasFreeNode := !w.isConstrained && slices.ContainsFunc(w.nodes, func(n *node) bool {
 		isEligible := n.process != from && n.member.Fingerprint == from.member.Fingerprint && slices.Contains(w.directory.members, &n.member)

@@ -4,6 +4,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/caldera-inference/tandem/engine/fake"
+	"github.com/caldera-inference/tandem/internal/protocol/directoryclient"
 	"github.com/caldera-inference/tandem/internal/protocol/membership"
 	"github.com/caldera-inference/tandem/internal/protocol/wire"
 	"github.com/caldera-inference/tandem/internal/testtools/longtest"
@@ -85,6 +87,38 @@ func TestLongDirectoryPartitionLosesNoProtection(t *testing.T) {
 	})
 	if count := w.countFailedSessions(); count > 0 {
 		t.Errorf("%d sessions have failed, expected 0", count)
+	}
+}
+
+// TestOwnerStopsBeforeItCanCountAsEnded keeps a stream's nodes from the directory, but not from its gateway.
+func TestOwnerStopsBeforeItCanCountAsEnded(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
+	t.Parallel()
+	w := newSpaciousWorld(0, 3)
+	w.mode, w.config.TokenRate, w.config.AbandonTimeout = modeMultiple, 1, time.Hour
+	countEvents := func(duration time.Duration) int {
+		before := w.counts["events delivered"]
+		w.runFor(duration)
+		return w.counts["events delivered"] - before
+	}
+	var earlyCount, lateCount, resumedCount int
+	requireNoViolation(t, w, func() {
+		w.startCluster()
+		w.startCallAt(w.gateways[0], wire.Request{Operation: wire.OperationCreate, Key: "key", Model: fake.Model, MaxTokens: 1000})
+		w.runFor(time.Second)
+		w.faults.count++
+		(&fault{world: w, duration: membership.ReturnTimeout + time.Minute}).cutNodesFromDirectory()
+		w.runFor(directoryclient.MaxUnregisteredDuration - time.Minute)
+		earlyCount = countEvents(time.Minute)
+		w.runFor(2 * wire.RegistrationTTL)
+		w.startCallAt(w.gateways[0], wire.Request{Operation: wire.OperationRead, Key: "key"})
+		lateCount = countEvents(time.Minute)
+		w.runFor(time.Minute)
+		w.startCallAt(w.gateways[0], wire.Request{Operation: wire.OperationRead, Key: "key"})
+		resumedCount = countEvents(time.Minute)
+	})
+	if earlyCount == 0 || lateCount != 0 || resumedCount == 0 || w.countFailedSessions() > 0 {
+		t.Errorf("clients got %d events before the limit, %d after it and %d after the fault, expected none only after the limit", earlyCount, lateCount, resumedCount)
 	}
 }
 

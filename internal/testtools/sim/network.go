@@ -155,7 +155,6 @@ func (p *process) redial(c *connection) {
 	c.dialAt = max(w.now, c.dialAt+redialInterval)
 	request, response := w.drawTransmission(p, c.peer, controlChannel), w.drawTransmission(c.peer, p, controlChannel)
 	if !request.isLost && !response.isLost {
-		c.peer.hasRefused = true
 		p.scheduleInput(c.dialAt-w.now+max(request.delay, response.delay), localSource, func(now clock.Monotonic) {
 			p.machine.HandleRefused(now, c.peer.member.ID)
 		})

@@ -34,10 +34,10 @@ type process struct {
 
 	// A dead process refuses connections unless its machine is powered off.
 	isDead, isPoweredOff bool
-	// hasRefused reports that a dial of the process was refused, which a firewall does while it runs.
-	hasRefused  bool
-	pausedUntil time.Duration
-	backlog     []input
+	// hasExitReport tells the directory that the process has ended.
+	hasExitReport bool
+	pausedUntil   time.Duration
+	backlog       []input
 
 	// connections holds the peers whose address the transport knows.
 	connections map[wire.MemberID]*connection
@@ -149,7 +149,7 @@ func (p *process) terminate(isPoweredOff bool) {
 	if p.isDead {
 		return
 	}
-	p.isDead, p.isPoweredOff = true, isPoweredOff
+	p.isDead, p.isPoweredOff, p.hasExitReport = true, isPoweredOff, !isPoweredOff
 	p.world.writeTrace("exit %s", p.member.Name)
 	for _, other := range p.world.listProcesses() {
 		if connection := other.connections[p.member.ID]; connection != nil {

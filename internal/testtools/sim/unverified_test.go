@@ -30,7 +30,7 @@ func TestLostSessionStaysLost(t *testing.T) {
 			return record.HasMember(from.ID) != record.HasMember(to.ID)
 		}})
 		for _, id := range record.ListMembers() {
-			w.processes[id].hasRefused = true
+			w.processes[id].hasExitReport = true // It stands for ten minutes of silence.
 			for delay := time.Duration(0); delay <= 6200*time.Millisecond; delay += 200 * time.Millisecond {
 				w.gateways[1].scheduleInput(delay, localSource, func(now clock.Monotonic) { w.gateways[1].HandleRefused(now, id) })
 			}

@@ -79,6 +79,7 @@ type Member struct {
 	// admitted ends, with the cause, when Directory turns out to be that of another cell or cluster.
 	admitted    context.Context
 	stopTracing func()
+	exitReport  exitReport
 }
 
 // OpenMember binds the listeners and opens the directory, which need not be up.
@@ -155,6 +156,7 @@ func (m *Member) open(options *MemberOptions) error {
 		return err
 	}
 	m.Directory = m.Cells.GetFirstClient()
+	m.exitReport = exitReport{Endpoints: options.Endpoints, TLSDirectory: options.TLSDirectory}
 	if options.Store != "" {
 		return m.openStore(string(options.Store))
 	}
@@ -189,7 +191,12 @@ type drainChecker interface{ CheckDrainResult() error }
 // Run is like Process.Run, and also serves POST /v1/drain, whose progress comes
 // from describeRemaining.
 func (m *Member) Run(ctx context.Context, service Service, describeRemaining func() string) error {
-	stopCompanion := companion.Start(m.Logger)
+	var exitCommand []string
+	if m.Self.Kind == wire.KindNode {
+		m.exitReport.Node = m.Self
+		exitCommand = m.exitReport.formatCommand()
+	}
+	stopCompanion := companion.Start(m.Logger, exitCommand)
 	defer stopCompanion()
 	drainHandler := admin.NewDrainHandler(m.Self.ID, service.Drain, describeRemaining)
 	m.Admin.Handle("POST /v1/drain", drainHandler)
@@ -202,6 +209,8 @@ func (m *Member) Run(ctx context.Context, service Service, describeRemaining fun
 	err = cmp.Or(context.Cause(m.admitted), err)
 	if err == nil {
 		m.markDrained(ctx)
+	} else if exitCommand != nil {
+		_ = m.Directory.MarkExited(context.WithoutCancel(ctx), &m.Self) // Without it, the node counts as silent.
 	}
 	drainErr := err
 	if checker, isChecker := service.(drainChecker); isChecker && err == nil {
