@@ -54,6 +54,10 @@ check_race_build() {
 	CGO_ENABLED=1 compile_packages -race $(list_packages)
 }
 
+check_shipped_build() {
+	build_shipped_binary
+}
+
 check_vllm_build() {
 	install_vllm
 }

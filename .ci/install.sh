@@ -91,3 +91,9 @@ install_vllm() {
 	fi
 	tools/vllm/install
 }
+
+# build_shipped_binary runs the Dockerfile's command without the flags of .ci/run, and writes $shipped_path.
+shipped_path=$PWD/bin/shipped/tandem
+build_shipped_binary() {
+	GOFLAGS=-buildvcs=false sh -c "$(sed -n 's|bin/tandem|"$0"|; s/^RUN \(.*go build.*\)/\1/p' deploy/Dockerfile)" "$shipped_path"
+}

@@ -48,7 +48,11 @@ func (r *record) findUncausedOutcomes(stalls *stallLog, isOverloaded bool, prefi
 			continue
 		}
 		hasCause := true
-		switch e.Error.Code {
+		code := e.Error.Code
+		if code == "" && e.HeaderDelay > pauseLimit && e.BodyBytes < 64<<10 {
+			code = "no_capacity" // A wait in the queue needs the same cause.
+		}
+		switch code {
 		case "no_capacity":
 			hasCause = isOverloaded || r.hasOutageNear(e, func(o *outage) bool { return strings.HasPrefix(o.Member, "node") })
 		case "directory_unavailable":
@@ -62,7 +66,7 @@ func (r *record) findUncausedOutcomes(stalls *stallLog, isOverloaded bool, prefi
 		if !hasCause && e.Error.Code != "session_deleted" && stalls.findLongest(e.Start.Add(-pauseLimit), e.End) > 0 {
 			excusedTimes = append(excusedTimes, e.End)
 		} else if !hasCause {
-			violation := e.Error.Code + " without a cause"
+			violation := code + " without a cause"
 			violations[violation] = append(violations[violation], e)
 		}
 		if e.FirstTokenDelay > limit && e.FirstTokenDelay > pauseLimit+r.computePrefillBacklog(e, prefillRate) {

@@ -43,8 +43,9 @@ type cluster struct {
 	// excusedTimes are those of the violations that only a host stall explains.
 	excusedTimes []time.Time
 
-	// queueTimeout adds to each wait for a status.
+	// queueTimeout adds to the wait for a status of each queued request. queuedCount is that of the gateways that have stopped.
 	queueTimeout time.Duration
+	queuedCount  int
 	// largeInputTimeout is the longest wait for the status of a body of 64 KiB or more.
 	largeInputTimeout time.Duration
 	// gapLimit, unless 0, replaces pauseLimit between two tokens.
@@ -135,6 +136,9 @@ func (c *cluster) getNumericFlag(name string, defaultValue float64) float64 {
 func (c *cluster) sendSignal(signal syscall.Signal, members ...*member) {
 	c.t.Helper()
 	for _, m := range members {
+		if c.queueTimeout > 0 && slices.Contains(c.Gateways, m) && (signal == syscall.SIGKILL || signal == syscall.SIGTERM) {
+			c.queuedCount += countQueuedRequests(m)
+		}
 		if signal == syscall.SIGCONT {
 			c.endOutage(m.Name)
 		} else {

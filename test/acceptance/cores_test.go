@@ -18,7 +18,7 @@ var scenarioCores = map[string]int{
 	"TestAgents": 2, "TestBodyEncodings": 2, "TestCacheCausesNoRefusal": 3, "TestCellChanges": 2, "TestCellChangesWithStaleGateway": 2,
 	"TestCellWithoutQuorum": 2, "TestCompetingTenants": 2, "TestConflictingRequests": 3, "TestDisconnects": 2, "TestEviction": 2,
 	"TestForwarderFaults": 2, "TestForwardingBesideRelease": 2, "TestLargestContext": 2, "TestPopularPrefix": 2,
-	"TestIdempotencyKeys": 2, "TestIdleSessionsSurviveSimultaneousCrashes": 2, "TestLargeLogs": 3, "TestLateRequests": 4,
+	"TestIdempotencyKeys": 2, "TestIdleSessionsSurviveSimultaneousCrashes": 2, "TestLargeLogs": 3, "TestLateRequests": 4, "TestSafetyThroughFaultsAndStalls": 2,
 	"TestOverlappingFaults": 2, "TestPartitions": 2, "TestRepeatedRackLosses": 2, "TestResponseChains": 3,
 	"TestRollingRestartWithFullMemory": 2, "TestRollingUpgrade": 2, "TestSharedContexts": 3, "TestSingleFaults": 2,
 	"TestStarvedNodesLoseNoSession": 2, "TestStandbyLifecycle/many_idle_sessions": 2, "TestStorms": 3, "TestTwoCrashesAmongIdleSessions": 3,

@@ -108,7 +108,7 @@ type scenario struct {
 	hasQueuedInputs bool
 	// isOverloaded reports a load near or above the slots, the memory, the link or the prefill rate.
 	isOverloaded bool
-	// queueTimeout is the --queue-timeout. With 0, a fault that leaves no capacity must not delay a status.
+	// queueTimeout is the --queue-timeout. 0 selects its default, or with isOverloaded a refusal without delay.
 	queueTimeout time.Duration
 	// extraCodes are error codes that the workloads provoke and check themselves.
 	extraCodes []string
@@ -120,6 +120,9 @@ func (s scenario) runScenario(t *testing.T) {
 	start := startCluster
 	if *useNamespaces && s.isPeak {
 		start = startBridgedCluster
+	}
+	if s.queueTimeout == 0 && !s.isOverloaded {
+		s.queueTimeout = defaultQueueTimeout
 	}
 	c := start(t, fmt.Sprint("--cache-timeout 1s --queue-timeout ", s.queueTimeout, " ")+strings.Replace(s.flags, "KEYS", writeKeyFile(t), 1))
 	c.gapLimit, c.queueTimeout = s.gapLimit, s.queueTimeout

@@ -70,7 +70,7 @@ func TestForwardingBesideRelease(t *testing.T) {
 		t.Skip("needs -release")
 	}
 	requireLongRun(t)
-	c := startCheckedCluster(t, forwardedFlags+"--store= --cache-timeout 1s", "no_capacity", "session_deleted")
+	c := startCheckedCluster(t, forwardedFlags+"--cache-timeout 1s", "no_capacity", "session_deleted")
 	stopLoad := c.startLoad(30, mixedWorkloads)
 	defer stopLoad()
 	for _, step := range []struct {

@@ -26,8 +26,9 @@ var (
 var isLongRun bool
 
 const (
-	pauseLimit   = 3 * time.Second
-	pollInterval = 20 * time.Millisecond
+	pauseLimit          = 3 * time.Second
+	defaultQueueTimeout = 30 * time.Second
+	pollInterval        = 20 * time.Millisecond
 
 	logBytesPerInputToken = 5 // From docs/capacity.md.
 )

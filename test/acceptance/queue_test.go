@@ -16,7 +16,7 @@ func TestBurstIsQueued(t *testing.T) {
 		releaseNodeCount int
 	}{
 		"forwarders": {flags: forwardedFlags},
-		"release":    {flags: "--store= --nodes 4 --gateways 2 --block-size 256", releaseNodeCount: 3},
+		"release":    {flags: "--nodes 4 --gateways 2 --block-size 256", releaseNodeCount: 3},
 	} {
 		t.Run(name, func(t *testing.T) {
 			if test.releaseNodeCount > 0 && *releasePath == "" {

@@ -107,8 +107,19 @@ func (r *record) saveRecord(path string) error {
 	return os.WriteFile(path, []byte(lines.String()), 0o600)
 }
 
+// countQueuedRequests returns the number of requests that have waited in a queue of gateways for over a second.
+func countQueuedRequests(gateways ...*member) (count int) {
+	for _, gateway := range gateways {
+		_, exposition := fetchURL(gateway.AdminURL + "/metrics")
+		exposition = strings.ReplaceAll(exposition, "tandem_gateway_", "tandem_node_")
+		count += int(sumSeries(exposition, "queue_wait_seconds_count", "") - sumSeries(exposition, "queue_wait_seconds_bucket", `le="1"`))
+	}
+	return count
+}
+
 // checkRecord checks every exchange whose gateway was healthy: the connection
 // did not break, no wait exceeded pauseLimit, and any error is in allowedCodes.
+// Only as many requests as were queued may wait longer for their status.
 // The wait for a turn's first token includes prefill, so registerCauseCheck limits it.
 func (c *cluster) checkRecord(allowedCodes ...string) {
 	c.t.Helper()
@@ -117,6 +128,7 @@ func (c *cluster) checkRecord(allowedCodes ...string) {
 	var longestGap, longestFirstTokenDelay time.Duration
 	var slowest exchange
 	var longestGapEnd time.Time
+	queuedCount := c.queuedCount + countQueuedRequests(c.Gateways...)
 	gapLimit := cmp.Or(c.gapLimit, pauseLimit)
 	eventCount, codeCounts, violationCounts := 0, map[string]int{}, map[string]int{}
 	for _, e := range c.exchanges {
@@ -136,10 +148,16 @@ func (c *cluster) checkRecord(allowedCodes ...string) {
 			slowest = e
 		}
 		longestFirstTokenDelay = max(longestFirstTokenDelay, e.FirstTokenDelay)
+		statusTimeout := c.getStatusTimeout(e.BodyBytes)
+		if e.HeaderDelay > statusTimeout-c.queueTimeout {
+			if queuedCount--; queuedCount < 0 {
+				statusTimeout -= c.queueTimeout
+			}
+		}
 		for violation, isPresent := range map[string]bool{
 			"broken connection":                    e.TransportError != "",
 			"token gap above " + gapLimit.String(): e.LongestGap > gapLimit,
-			"late status":                          e.HeaderDelay > c.getStatusTimeout(e.BodyBytes),
+			"late status":                          e.HeaderDelay > statusTimeout,
 			"error " + e.Error.Code:                e.Error.Code != "" && !slices.Contains(allowedCodes, e.Error.Code),
 		} {
 			if isPresent {

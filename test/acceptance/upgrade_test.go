@@ -34,7 +34,7 @@ func TestRollingUpgrade(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			c := startCheckedCluster(t, "--store= --nodes 5 --gateways 2 --block-size 256 --instant-prompts --cache-timeout 20s", "no_capacity", "session_deleted")
+			c := startCheckedCluster(t, "--nodes 5 --gateways 2 --block-size 256 --instant-prompts --cache-timeout 20s", "no_capacity", "session_deleted")
 			stopLoad := c.startLoad(30, slices.Concat(mixedWorkloads, slices.Repeat([]workload{newAgentWorkload(false)}, 5)))
 			defer stopLoad()
 			for _, executable := range []string{*releasePath, *binaryPath} {
