@@ -117,7 +117,7 @@ func (o *owner) flush() {
 		checkpoint := o.getCheckpoint()
 		o.followers.AnnounceCheckpoint(&checkpoint)
 	}
-	if o.runner.IsOpen() && o.followers.MayRelease() {
+	if o.runner.IsOpen() && o.mayRelease() {
 		o.grantTokens()
 	}
 }
@@ -127,7 +127,7 @@ func (o *owner) flush() {
 func (o *owner) releaseEvents() (needsLease bool) {
 	s, now := o.session, o.session.node.Now.Monotonic
 	eventCount := min(o.followers.GetCommitted().EventCount, o.getEventLimit()) // rule S1
-	if o.ending != nil || !o.publisher.HasUnsentEvents(eventCount) || !o.followers.MayRelease() {
+	if o.ending != nil || !o.publisher.HasUnsentEvents(eventCount) || !o.mayRelease() {
 		return false
 	}
 	if !o.followers.HasLease(now) {
