@@ -29,6 +29,7 @@ func (r *messageRequest) readMessages(field jsonbody.Value) {
 	for index, message := range messages {
 		r.readMessage(message, index < lastUserIndex)
 	}
+	r.options.BindImages(r.items)
 	r.items = completion.RemoveSummarizedItems(r.items)
 }
 

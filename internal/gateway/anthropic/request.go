@@ -70,7 +70,6 @@ func parseRequest(content []byte) (*messageRequest, *api.Error) {
 	}
 	messages := body.GetField("messages").Require()
 	r.readMessages(messages)
-	options.BindImages(r.items)
 	if messages.IsEmpty() || len(r.items) == 0 {
 		messages.RecordRefusal("must have at least one message")
 	}

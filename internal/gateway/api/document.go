@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"errors"
-	"fmt"
 	"math/rand/v2"
 	"time"
 
@@ -18,6 +17,8 @@ const (
 	documentPrefix = "document."
 	// A change that conflicts with another is repeated after a random delay, until storeTimeout has elapsed.
 	maxDocumentRetryDelay = 50 * time.Millisecond
+	// maxDocumentFailureCount limits the writes of one change that fail for another cause.
+	maxDocumentFailureCount = 3
 )
 
 // DocumentChange is what UpdateDocument writes. The zero value changes nothing.
@@ -26,7 +27,7 @@ type DocumentChange struct {
 	Value []byte
 	// AddsText subjects the change to the tenant's quota. With RemovesText, the earlier values leave the store at once.
 	AddsText, RemovesText bool
-	// IsDelete removes the document.
+	// IsDelete is set by DeleteDocument.
 	IsDelete bool
 }
 
@@ -34,8 +35,27 @@ type DocumentChange struct {
 func (s *Service) HasStore() bool { return s.config.Store != nil }
 
 // UpdateDocument passes the value of the tenant's document with name to change, and stores the result. The value is nil
-// if the document does not exist. change is called again after a concurrent change. A document expires like a session.
+// if the document does not exist. A write that has failed may have taken effect, so change is then called again with the
+// current value, in which it must recognize its own result. A document expires like a session.
 func (s *Service) UpdateDocument(request *Request, name string, change func(value []byte) (DocumentChange, *Error)) *Error {
+	return s.changeDocument(request, name, func(document *sessionstore.Session, damage *Error) (DocumentChange, *Error) {
+		if damage != nil {
+			return DocumentChange{}, damage
+		}
+		return change(document.Head.State)
+	})
+}
+
+// DeleteDocument removes the tenant's document with name, even if it is damaged, and reports whether it existed.
+func (s *Service) DeleteDocument(request *Request, name string) (wasFound bool, err *Error) {
+	err = s.changeDocument(request, name, func(document *sessionstore.Session, _ *Error) (DocumentChange, *Error) {
+		wasFound = wasFound || document.Exists()
+		return DocumentChange{IsDelete: document.Exists()}, nil
+	})
+	return wasFound, err
+}
+
+func (s *Service) changeDocument(request *Request, name string, change func(document *sessionstore.Session, damage *Error) (DocumentChange, *Error)) *Error {
 	if !s.HasStore() {
 		return NewError(wire.CodeInvalidRequest, "the request needs a cluster with --store")
 	}
@@ -45,24 +65,46 @@ func (s *Service) UpdateDocument(request *Request, name string, change func(valu
 	}
 	key := owner.MakeKey(documentPrefix + name)
 	environment := s.newStoreEnvironment(key, nil)
-	for deadline := time.Now().Add(storeTimeout); time.Now().Before(deadline); environment.Sleep(ctx, rand.N(maxDocumentRetryDelay)) {
+	var writeError error
+	for deadline, failureCount := time.Now().Add(storeTimeout), 0; ; environment.Sleep(ctx, rand.N(maxDocumentRetryDelay)) {
 		document, err := loadDocument(ctx, environment, owner.IdleTimeout)
-		if err == nil {
-			next, refusal := change(document.Head.State)
-			if refusal = cmp.Or(refusal, s.admitDocument(request, &next)); refusal != nil {
-				return refusal
-			}
-			err = s.writeDocument(ctx, environment, document, next, cmp.Or(owner.IdleTimeout, s.config.IdleTimeout))
+		if errors.Is(err, sessionstore.ErrConflict) && time.Now().Before(deadline) {
+			continue
 		}
-		if err == nil {
+		if err != nil && !errors.Is(err, sessionstore.ErrCorrupt) {
+			return describeDocumentError(err)
+		}
+		next, refusal := change(document, describeDocumentError(err))
+		if refusal != nil || next.Value == nil && !next.IsDelete {
+			return refusal
+		}
+		if writeError == nil { // The first call of change may have fetched images.
+			deadline = time.Now().Add(storeTimeout)
+		} else if failureCount == maxDocumentFailureCount || time.Now().After(deadline) {
+			return describeDocumentError(writeError)
+		}
+		if refusal := s.admitDocument(request, &next, len(next.Value)-len(document.Head.State)); refusal != nil {
+			return refusal
+		}
+		if writeError = s.writeDocument(ctx, environment, document, next, cmp.Or(owner.IdleTimeout, s.config.IdleTimeout)); writeError == nil {
 			return nil
 		}
-		if !errors.Is(err, sessionstore.ErrConflict) {
-			reply := storerouter.DescribeStoreError(err)
-			return NewError(reply.Code, reply.Message)
+		if !errors.Is(writeError, sessionstore.ErrConflict) {
+			failureCount++
 		}
 	}
-	return NewError(wire.CodeSessionUnavailable, "too many requests are changing this object at once")
+}
+
+// describeDocumentError returns the refusal for an error of package sessionstore, or nil for nil.
+func describeDocumentError(err error) *Error {
+	if err == nil {
+		return nil
+	}
+	if errors.Is(err, sessionstore.ErrConflict) {
+		return NewError(wire.CodeSessionUnavailable, "too many requests are changing this object at once")
+	}
+	reply := storerouter.DescribeStoreError(err)
+	return NewError(reply.Code, reply.Message)
 }
 
 // loadDocument deletes one that has expired.
@@ -79,24 +121,18 @@ func loadDocument(ctx context.Context, environment storeEnvironment, tenantTimeo
 	return document, err
 }
 
-func (s *Service) admitDocument(request *Request, change *DocumentChange) *Error {
-	if !change.AddsText {
-		return nil
+// admitDocument counts the addedSize bytes of change against the tenant's quota.
+func (s *Service) admitDocument(request *Request, change *DocumentChange, addedSize int) *Error {
+	if change.AddsText {
+		if err := s.config.StoredUsage.CheckQuota(request.Context(), request.Tenant); err != nil {
+			return NewError(CodeQuotaExceeded, err.Error())
+		}
 	}
-	if len(change.Value) > wire.MaxSourceSize {
-		return NewError(CodeRequestTooLarge, fmt.Sprintf("the stored items would take %d bytes, and exceed the limit of %d bytes", len(change.Value), wire.MaxSourceSize))
-	}
-	if err := s.config.StoredUsage.CheckQuota(request.Context(), request.Tenant); err != nil {
-		return NewError(CodeQuotaExceeded, err.Error())
-	}
-	s.config.StoredUsage.AddEstimate(request.Tenant, int64(len(change.Value)))
+	s.config.StoredUsage.AddEstimate(request.Tenant, int64(max(addedSize, 0)))
 	return nil
 }
 
 func (s *Service) writeDocument(ctx context.Context, environment storeEnvironment, document *sessionstore.Session, change DocumentChange, idleTimeout time.Duration) error {
-	if change.Value == nil && !change.IsDelete {
-		return nil
-	}
 	err := environment.CallStore(ctx, func(ctx context.Context, store sessionstore.Store) error {
 		if change.IsDelete {
 			return store.Delete(ctx, document)

@@ -21,16 +21,17 @@ const (
 
 // ImageFetch is the download of one image.
 type ImageFetch struct {
-	// Path names the image's field in a refusal.
-	Path, URL string
-	// Data is set by FetchImages.
+	URL string
+	// FetchImages sets Data, or Err for NewImageError.
 	Data []byte
+	Err  error
 }
 
 // CheckImageURL returns an error unless FetchImages may request address.
 func (s *Service) CheckImageURL(address string) error { return s.config.ImageHosts.CheckURL(address) }
 
-// FetchImages performs fetches without the request's CPU slot, and charges the files like its body.
+// FetchImages performs fetches without the request's CPU slot, and charges the files like its body. It fails only
+// for lack of memory, for the size of all files together, or if the client has left.
 func (s *Service) FetchImages(request *Request, fetches []*ImageFetch) *Error {
 	if len(fetches) == 0 {
 		return nil
@@ -56,14 +57,27 @@ func (s *Service) FetchImages(request *Request, fetches []*ImageFetch) *Error {
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(maxImageFetches)
 	for _, fetch := range fetches {
-		group.Go(func() (err error) {
-			if fetch.Data, err = s.config.ImageHosts.Fetch(ctx, fetch.URL, charge); err != nil {
-				return NewImageError(fetch.Path, err)
+		group.Go(func() error {
+			fileSize := 0
+			fetch.Data, fetch.Err = s.config.ImageHosts.Fetch(ctx, fetch.URL, func(size int) error {
+				fileSize += size
+				return charge(size)
+			})
+			if refusal, isRefusal := errors.AsType[*Error](fetch.Err); isRefusal {
+				return refusal
+			}
+			if fetch.Err != nil {
+				mutex.Lock()
+				defer mutex.Unlock()
+				totalSize -= fileSize
 			}
 			return nil
 		})
 	}
 	refusal, _ := errors.AsType[*Error](group.Wait())
+	if request.Context().Err() != nil {
+		return errDisconnected
+	}
 	return refusal
 }
 

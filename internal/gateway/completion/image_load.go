@@ -24,8 +24,8 @@ func (c Conversation) LoadImagesForModel(items []Item) *api.Error {
 	return nil
 }
 
-// LoadImages sets the Data of the request's images in items, unless it has done so before. An image that the
-// gateway must not or cannot request is treated like other media, and any other failure is a refusal.
+// LoadImages sets the Data of the request's images in items, unless it has done so before. One that cannot be
+// loaded is treated like other media; see AllowMedia.
 func (c Conversation) LoadImages(items []Item) *api.Error {
 	images := listImages(items)
 	if len(images) > wire.MaxImageCount {
@@ -38,9 +38,12 @@ func (c Conversation) LoadImages(items []Item) *api.Error {
 	totalSize := 0
 	for _, image := range images {
 		if image.isPending() {
-			if err := image.loadFile(fetches[image.part.url]); err != nil {
-				return api.NewImageError(image.part.path, err)
+			part, fetch := image.part, fetches[image.part.url]
+			// The URL of an image that the model has seen may have expired since.
+			if err := image.loadFile(fetch); err != nil && part.refusal != nil && (fetch == nil || !part.isAnswered) {
+				return api.NewImageError(part.path, err)
 			}
+			*part = imagePart{path: part.path, isBound: true, isLoaded: true} // This releases the request's body.
 		}
 		if totalSize += len(image.Data); totalSize > wire.MaxImagesSize {
 			return api.NewImagesSizeError()
@@ -64,7 +67,7 @@ func CountImageBytes(items ...Item) (size int) {
 	return size
 }
 
-func (i *Image) isPending() bool { return i.part != nil && i.Data == nil }
+func (i *Image) isPending() bool { return i.part != nil && !i.part.isLoaded }
 
 func (p *imagePart) isInline() bool { return p.base64 != "" || imagefile.IsDataURL(p.url) }
 
@@ -82,7 +85,7 @@ func (c Conversation) fetchImages(images []*Image) (map[string]*api.ImageFetch, 
 			cause = c.Service.CheckImageURL(part.url)
 		}
 		if cause == nil {
-			fetchesByURL[part.url] = &api.ImageFetch{Path: part.path, URL: part.url}
+			fetchesByURL[part.url] = &api.ImageFetch{URL: part.url}
 			fetches = append(fetches, fetchesByURL[part.url])
 		} else if part.refusal != nil {
 			return nil, api.NewImageError(part.path, cause)
@@ -102,7 +105,7 @@ func (i *Image) loadFile(fetch *api.ImageFetch) (err error) {
 	case part.isInline():
 		data, err = imagefile.DecodeDataURL(part.url)
 	case fetch != nil:
-		data = fetch.Data
+		data, err = fetch.Data, fetch.Err
 	default:
 		return nil
 	}
@@ -111,7 +114,6 @@ func (i *Image) loadFile(fetch *api.ImageFetch) (err error) {
 	}
 	if err == nil {
 		i.Data, i.Digest = data, engine.NewImage(data).Digest
-		*i.part = imagePart{path: i.part.path, isBound: true} // This releases the request's body.
 	}
 	return err
 }

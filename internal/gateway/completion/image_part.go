@@ -2,6 +2,7 @@ package completion
 
 import (
 	"cmp"
+	"slices"
 	"strconv"
 	"strings"
 
@@ -34,6 +35,8 @@ type imagePart struct {
 	refusal *api.Error
 	// isBound reports that the part is a user's or a tool's, and so belongs to an Image.
 	isBound bool
+	// isAnswered reports that an assistant's item follows the part, and isLoaded that Conversation.LoadImages has tried it.
+	isAnswered, isLoaded bool
 }
 
 // ReadImage returns the text that stands for the image in part until BindImages. field is the one to report
@@ -69,14 +72,19 @@ func (o *Options) ReadImage(field jsonbody.Value, part *jsonbody.Object, subject
 	return imageMarker + strconv.Itoa(len(o.images)-1)
 }
 
-// BindImages must follow the parsing of items. It replaces each result of ReadImage by its note, and adds
-// those of users and tools to Item.Images.
+// BindImages must follow the parsing of items, and precede RemoveSummarizedItems. It replaces each result of ReadImage by its
+// note, and adds those of users and tools to Item.Images.
 func (o *Options) BindImages(items []Item) {
+	if slices.ContainsFunc(items, func(item Item) bool { return item.IsSummary }) {
+		o.AllowMediaAfter(items...)
+	}
 	if len(o.images) == 0 {
 		return
 	}
-	for index := range items {
+	isAnswered := false
+	for index := range slices.Backward(items) {
 		item := &items[index]
+		isAnswered = isAnswered || item.getRole() == engine.RoleAssistant
 		for textIndex, text := range item.Texts {
 			prefix, number, isImage := strings.Cut(text, imageMarker)
 			if !isImage {
@@ -86,7 +94,7 @@ func (o *Options) BindImages(items []Item) {
 			part := o.images[partIndex]
 			item.Texts[textIndex] = prefix + part.note
 			if role := item.getRole(); role == engine.RoleUser || role == engine.RoleTool {
-				part.isBound = true
+				part.isBound, part.isAnswered = true, isAnswered
 				item.Images = append(item.Images, &Image{TextIndex: textIndex, part: part})
 			}
 		}
@@ -105,8 +113,12 @@ func (o *Options) CheckBodySize(content []byte) *api.Error {
 // HasImages reports whether the request itself has an image.
 func (o *Options) HasImages() bool { return len(o.images) > 0 }
 
-// AllowEarlierMedia withdraws the refusals of media, because the stored history has a tool's result; see AllowMedia.
-func (o *Options) AllowEarlierMedia() {
+// AllowMediaAfter withdraws the refusals of media if history has a tool's result, or a summary
+// that may have replaced one; see AllowMedia.
+func (o *Options) AllowMediaAfter(history ...Item) {
+	if !slices.ContainsFunc(history, func(item Item) bool { return item.Kind == KindToolResult || item.IsSummary }) {
+		return
+	}
 	o.mediaRefusal = nil
 	for _, part := range o.images {
 		part.refusal = nil

@@ -61,6 +61,7 @@ type result struct {
 
 type item struct {
 	ID, Type, Arguments, Input string
+	Role                       string
 	EncryptedContent           string `json:"encrypted_content"`
 	CallID                     string `json:"call_id"`
 	Content                    []struct{ Text string }

@@ -1,13 +1,14 @@
 package openai
 
 import (
-	"cmp"
 	"crypto/rand"
-	"encoding/json"
 	"fmt"
 	"net/http"
 	"regexp"
 	"slices"
+	"strconv"
+	"strings"
+	"time"
 
 	"github.com/fxamacker/cbor/v2"
 
@@ -17,7 +18,12 @@ import (
 	"github.com/caldera-inference/tandem/internal/protocol/wire"
 )
 
-const conversationField = "conversation"
+const (
+	// temporaryChangePrefix starts the ID of a change that only its own request can repeat. A Unix time follows.
+	temporaryChangePrefix = "at_"
+	// changeRetention exceeds the duration of such a request and the difference between gateways' clocks.
+	changeRetention = 10 * time.Minute
+)
 
 var conversationIDPattern = regexp.MustCompile(`^conv_[A-Z2-7]{26}$`)
 
@@ -31,196 +37,200 @@ type conversation struct {
 	// Pending has the responses whose items are not among Items yet. The next request after a response's end adds them,
 	// so that needs neither its client nor its gateway.
 	Pending []pendingResponse `json:"-" cbor:"4,keyasint,omitempty"`
-	// ResponseIDs has all that have been Pending, so that no retry adds one again.
-	ResponseIDs []string `json:"-" cbor:"5,keyasint,omitempty"`
+	// ChangeIDs has the IDs of all responses that have been Pending, and those of newChangeID, so that no change applies twice.
+	ChangeIDs []string `json:"-" cbor:"5,keyasint,omitempty"`
 	// Revision tells the changes of two requests apart, which the store would take for one if their bytes were equal.
 	Revision string `json:"-" cbor:"6,keyasint"`
-}
 
-type conversationItem struct {
-	Item completion.Item `cbor:"1,keyasint"`
-	// JSON is the representation of an output item, which depends on its response's tools.
-	JSON json.RawMessage `cbor:"2,keyasint,omitempty"`
+	// isChanged reports that the conversation differs from its stored value, and hasRemovedText that it lacks text of that.
+	isChanged, hasRemovedText bool
+	// hasAddedText subjects the change to the tenant's quota.
+	hasAddedText bool
 }
 
 type pendingResponse struct {
 	ID    string            `cbor:"1,keyasint"`
 	Input []completion.Item `cbor:"2,keyasint,omitempty"`
+	// InputForms is empty, or has an element for each of Input.
+	InputForms []itemForm `cbor:"3,keyasint,omitempty"`
 }
 
-// conversationReference is the JSON representation of a response's conversation.
-type conversationReference struct {
-	ID string `json:"id"`
-}
+// conversationEdit reads or changes a conversation. After an error, nothing is stored.
+type conversationEdit func(*conversation) *api.Error
 
-// conversationEdit changes a conversation, and returns the kind of change. Its Value is ignored, and nil means none.
-type conversationEdit func(*conversation) (*api.DocumentChange, *api.Error)
-
-func (i *conversationItem) format() any {
-	if i.JSON != nil {
-		return i.JSON
+// newChangeID returns the ID of the change that request makes. A repetition with the same idempotency key has the same.
+func newChangeID(request *api.Request) string {
+	if completion.HasIdempotencyKey(request) {
+		return fmt.Sprintf("key_%s_%x", completion.GetKeyedTurnID(request).SessionID, completion.HashRequest(request))
 	}
-	return new(savedResponse).formatItem(i.Item, statusCompleted)
+	return fmt.Sprintf("%s%d_%.13s", temporaryChangePrefix, time.Now().Unix(), rand.Text())
 }
 
-func (c *conversation) encode() []byte {
+// recordChange reports whether the change with id is new. The caller must then apply it.
+func (c *conversation) recordChange(id string) (isNew bool) {
+	if slices.Contains(c.ChangeIDs, id) {
+		return false
+	}
+	oldestTime := time.Now().Add(-changeRetention).Unix()
+	c.ChangeIDs = slices.DeleteFunc(c.ChangeIDs, func(earlierID string) bool {
+		suffix, isTemporary := strings.CutPrefix(earlierID, temporaryChangePrefix)
+		digits, _, _ := strings.Cut(suffix, "_")
+		changeTime, _ := strconv.ParseInt(digits, 10, 64) // newChangeID has written a temporary one.
+		return isTemporary && changeTime < oldestTime
+	})
+	c.ChangeIDs, c.isChanged = append(c.ChangeIDs, id), true
+	return true
+}
+
+// newChange returns what stores c.
+func (c *conversation) newChange() api.DocumentChange {
 	c.Revision = rand.Text()
 	value, _ := cbor.Marshal(c) // Its fields cannot fail.
-	return value
+	return api.DocumentChange{Value: value, AddsText: c.hasAddedText, RemovesText: c.hasRemovedText}
 }
 
-// addItems gives each item an ID unless it has one that the conversation lacks, and returns the added items.
-func (c *conversation) addItems(items []completion.Item) []conversationItem {
-	isUsed := map[string]bool{"": true}
-	for index := range c.Items {
-		isUsed[c.Items[index].Item.ID] = true
-	}
-	for _, item := range items {
-		if isUsed[item.ID] {
-			item.ID = itemPrefixes[item.Kind] + "_" + rand.Text()
+// byteCounter is an io.Writer that counts its bytes.
+type byteCounter int
+
+func (c *byteCounter) Write(data []byte) (int, error) {
+	*c += byteCounter(len(data))
+	return len(data), nil
+}
+
+// checkSize refuses a conversation that exceeds its limit. Only a response's output is added without this check.
+func (c *conversation) checkSize() *api.Error {
+	var size byteCounter
+	_ = cbor.NewEncoder(&size).Encode(c) // Its fields cannot fail.
+	return completion.CheckSize("the conversation's items would", int(size), wire.MaxSourceSize)
+}
+
+func newAbsentConversationError(id string) *api.Error {
+	return api.NewError(wire.CodeNotFound, fmt.Sprintf("Conversation with id '%.160s' not found. It was deleted, or has expired.", id))
+}
+
+// editConversation applies edit, which may be nil, to the conversation with id, which then has the items of all its
+// finished responses. It returns the result. edit is called again after a failed write; see recordChange.
+func (h handlers) editConversation(request *api.Request, id string, edit conversationEdit) (*conversation, *api.Error) {
+	return h.editStoredConversation(request, id, func(c *conversation) *api.Error {
+		for _, pending := range slices.Clone(c.Pending) {
+			if err := h.settleResponse(request, c, pending.ID); err != nil {
+				return err
+			}
 		}
-		isUsed[item.ID] = true
-		c.Items = append(c.Items, conversationItem{Item: item})
-	}
-	return c.Items[len(c.Items)-len(items):]
+		if edit == nil {
+			return nil
+		}
+		return edit(c)
+	})
 }
 
-// editConversation applies edit, which may be nil, to the current state of the conversation with id, and returns the result.
-func (h handlers) editConversation(request *api.Request, id string, edit conversationEdit) (result *conversation, err *api.Error) {
-	absence := api.NewError(wire.CodeNotFound, fmt.Sprintf("Conversation with id '%.160s' not found. It was deleted, or has expired.", id))
+// editStoredConversation is editConversation without a read of the pending responses.
+func (h handlers) editStoredConversation(request *api.Request, id string, edit conversationEdit) (c *conversation, err *api.Error) {
 	if !conversationIDPattern.MatchString(id) {
-		return nil, absence
+		return nil, newAbsentConversationError(id)
 	}
 	err = h.service.UpdateDocument(request, id, func(value []byte) (none api.DocumentChange, err *api.Error) {
 		if value == nil {
-			return none, absence
+			return none, newAbsentConversationError(id)
 		}
-		result = &conversation{ID: id, Object: "conversation"}
-		if err := sourceDecoder.Unmarshal(value, result); err != nil {
+		c = &conversation{ID: id, Object: "conversation"}
+		if err := sourceDecoder.Unmarshal(value, c); err != nil {
 			return none, api.NewError(wire.CodeStoreCorrupt, "decode the conversation: "+err.Error())
 		}
-		var change *api.DocumentChange
-		pendingCount := len(result.Pending)
-		if err = h.addFinishedResponses(request, result); err != nil {
+		if err := edit(c); err != nil || !c.isChanged {
 			return none, err
 		}
-		isChanged := len(result.Pending) < pendingCount
-		if edit != nil {
-			change, err = edit(result)
-		}
-		if err != nil || change == nil && !isChanged {
-			return none, err
-		}
-		change = cmp.Or(change, &none)
-		change.Value = result.encode()
-		return *change, nil
+		return c.newChange(), nil
 	})
-	return result, err
+	return c, err
 }
 
-// addFinishedResponses moves the items of each pending response that has ended into c, and drops those that have failed.
-func (h handlers) addFinishedResponses(request *api.Request, c *conversation) *api.Error {
-	var running []pendingResponse
-	for _, pending := range c.Pending {
-		query := responseQuery{owner: request.Tenant, pattern: responseIDPattern, id: pending.ID, isFromPath: true, isPoll: true}
-		stored, call, err := h.openResponse(request.Context(), query)
-		if err == nil && call.Reply.Turn.DoneID == 0 {
-			call.Close()
-			running = append(running, pending)
-			continue
-		}
-		var output completion.Output
-		if err == nil {
-			output, err = completion.CollectOutput(request.Context(), call, stored.metadata.Options.Stop)
-		}
-		if err == nil && stored.metadata.StartsWithSummary {
-			query.needsSource = true
-			stored, err = h.findResponse(request.Context(), query)
-		}
-		if err != nil && err.Retryable {
-			return err
-		}
-		if err == nil {
-			c.addItems(pending.Input)
-			items := append(stored.listLeadingItems(), stored.listOutputItems(&output)...)
-			for index, formatted := range stored.formatFinished(output).Output {
-				c.Items = append(c.Items, conversationItem{items[index], jsonbody.Append(nil, formatted)})
-			}
-		}
+func (c *conversation) findPending(responseID string) int {
+	return slices.IndexFunc(c.Pending, func(pending pendingResponse) bool { return pending.ID == responseID })
+}
+
+// dropPending removes the response with responseID and its input, if it is pending.
+func (c *conversation) dropPending(responseID string) {
+	if index := c.findPending(responseID); index >= 0 {
+		c.Pending, c.isChanged, c.hasRemovedText = slices.Delete(c.Pending, index, index+1), true, true
 	}
-	c.Pending = running
-	return nil
 }
 
-// readConversation reads the field that names the request's conversation. It must follow readSavedOptions.
-func (r *responseRequest) readConversation(field jsonbody.Value) {
-	options := &r.saved.metadata.Options
+// provesNoOutput reports whether err, the result of reading a response, shows that it was deleted, has expired, was
+// lost, or was refused by its engine. Any other error leaves open whether it has completed.
+func provesNoOutput(err *api.Error) bool {
+	return err.Status == http.StatusNotFound || err.Status == http.StatusGone || err.Code == wire.CodeInvalidRequest
+}
+
+// settleResponse moves the items of the response with id into c if it is pending and has ended, or drops it if it has no output.
+func (h handlers) settleResponse(request *api.Request, c *conversation, id string) *api.Error {
+	index := c.findPending(id)
+	if index < 0 {
+		return nil
+	}
+	query := responseQuery{owner: request.Tenant, pattern: responseIDPattern, id: id, isFromPath: true, isPoll: true}
+	stored, call, err := h.openResponse(request.Context(), query)
+	if err == nil && call.Reply.Turn.DoneID == 0 {
+		call.Close()
+		return nil
+	}
+	var output completion.Output
+	if err == nil {
+		output, err = completion.CollectOutput(request.Context(), call, stored.metadata.Options.Stop)
+	}
+	if err == nil && stored.metadata.StartsWithSummary {
+		query.needsSource = true
+		stored, err = h.findResponse(request.Context(), query)
+	}
 	switch {
-	case field.IsEmpty():
-	case options.PreviousResponseID != nil:
-		field.RecordRefusal("cannot be used together with %s", previousIDField)
-	case !options.Store:
-		field.RecordRefusal("needs store to be true, because the response's items are added to it")
-	case field.IsObject():
-		options.Conversation = &conversationReference{field.GetObject().GetField("id").Require().GetString()}
+	case err == nil:
+		c.addResponse(c.Pending[index].listInput(), stored, output)
+		c.Pending = slices.Delete(c.Pending, index, index+1)
+	case provesNoOutput(err):
+		c.dropPending(id)
 	default:
-		options.Conversation = &conversationReference{field.GetString()}
+		described := *err
+		described.Message = fmt.Sprintf("the conversation needs the items of its response %s: %s", id, err.Message)
+		return &described
 	}
-}
-
-// prependConversation puts the items of the request's conversation, if it has one, before those of r.
-func (h handlers) prependConversation(request *api.Request, r *responseRequest) *api.Error {
-	reference := r.saved.metadata.Options.Conversation
-	if reference == nil {
-		return nil
-	}
-	c, err := h.editConversation(request, reference.ID, nil)
-	if err != nil {
-		return attributeError(err, conversationField)
-	}
-	r.ownItems, r.items = r.items, make([]completion.Item, 0, len(c.Items)+len(r.items))
-	for index := range c.Items {
-		r.items = append(r.items, c.Items[index].Item)
-	}
-	r.items = append(r.items, r.ownItems...)
 	return nil
 }
 
-// joinConversation makes the response of turn a pending one of the request's conversation, if it has one.
-func (h handlers) joinConversation(request *api.Request, r *responseRequest, turn completion.TurnID) *api.Error {
-	reference, id := r.saved.metadata.Options.Conversation, formatResponseID(turn)
-	if reference == nil || r.saved.metadata.IsPrewarm {
-		return nil
+// addResponse adds the input and the output of a finished response.
+func (c *conversation) addResponse(input []conversationItem, response *storedResponse, output completion.Output) {
+	earlierCount := len(c.Items)
+	c.addItems(input)
+	items := append(response.listLeadingItems(), response.listOutputItems(&output)...)
+	formatted, outputItems := response.formatFinished(output).Output, make([]conversationItem, len(items))
+	outputSize := 0
+	for index := range items {
+		outputItems[index] = conversationItem{Item: items[index], itemForm: itemForm{JSON: jsonbody.Append(nil, formatted[index])}}
+		outputSize += len(outputItems[index].JSON)
 	}
-	_, err := h.editConversation(request, reference.ID, func(c *conversation) (*api.DocumentChange, *api.Error) {
-		if slices.Contains(c.ResponseIDs, id) {
-			return nil, nil
+	if outputSize > wire.MaxSourceSize { // The log probabilities stay in the response.
+		for index := range items {
+			outputItems[index].JSON = jsonbody.Append(nil, response.formatItem(items[index], formatted[index].Status))
 		}
-		if r.ownItems == nil { // A retry has not needed them so far.
-			if err := h.resolveReferences(request, r); err != nil {
-				return nil, err
-			}
-			if err := h.newConversation(request, r).LoadImagesForModel(r.items); err != nil {
-				return nil, err
-			}
-			r.ownItems = r.items
-		}
-		c.Pending, c.ResponseIDs = append(c.Pending, pendingResponse{id, r.ownItems}), append(c.ResponseIDs, id)
-		return &api.DocumentChange{}, nil
-	})
-	if err != nil {
-		return attributeError(err, conversationField)
 	}
-	return nil
+	c.addItems(outputItems)
+	c.limitSummaries(earlierCount, response.metadata.ConversationPrefix)
 }
 
-// settleConversation precedes the deletion of a response, whose items stay in its conversation.
-func (h handlers) settleConversation(request *api.Request, response *storedResponse) *api.Error {
-	if response == nil || response.metadata.Options.Conversation == nil || !h.service.HasStore() {
-		return nil
+func newPendingResponse(id string, input []conversationItem) pendingResponse {
+	pending := pendingResponse{ID: id}
+	for _, item := range input {
+		pending.Input, pending.InputForms = append(pending.Input, item.Item), append(pending.InputForms, item.itemForm)
 	}
-	if _, err := h.editConversation(request, response.metadata.Options.Conversation.ID, nil); err != nil && err.Status != http.StatusNotFound {
-		return err
+	return pending
+}
+
+func (p *pendingResponse) listInput() []conversationItem {
+	input := make([]conversationItem, len(p.Input))
+	for index := range input {
+		input[index].Item = p.Input[index]
+		if index < len(p.InputForms) {
+			input[index].itemForm = p.InputForms[index]
+		}
 	}
-	return nil
+	return input
 }

@@ -13,20 +13,40 @@ import (
 	"github.com/caldera-inference/tandem/internal/protocol/wire"
 )
 
-// readItems returns the elements of field, which have the notation of a response's input.
-func (h handlers) readItems(request *api.Request, field jsonbody.Value) ([]completion.Item, *api.Error) {
+// parseItems reads field, whose elements have the notation of a response's input, and refuses the unread fields of body.
+func parseItems(request *api.Request, body *jsonbody.Object, field jsonbody.Value) (*responseRequest, *api.Error) {
 	r := &responseRequest{options: &completion.Options{BuiltInTools: clientTools}}
-	for element := range field.ListElements("an array of items") {
-		r.readItem(element.GetObject())
+	r.readItems(field, "an array of items", true)
+	if r.options.IsCompaction {
+		field.RecordRefusal("must not have a compaction_trigger; send it as the input of a response")
 	}
-	r.options.BindImages(r.items)
-	if err := cmp.Or(r.options.CheckBodySize(request.Content), field.GetError()); err != nil {
+	body.GetField("include") // Items always have all their fields.
+	r.options.CheckUnreadOptions(body)
+	return r, cmp.Or(r.options.CheckBodySize(request.Content), body.GetError())
+}
+
+// addRequestItems adds the items of r to c, unless the change with changeID has done so, and returns them.
+func (h handlers) addRequestItems(request *api.Request, r *responseRequest, c *conversation, changeID string) (*page, *api.Error) {
+	if err := cmp.Or(h.resolveOwnItems(request, r, c, h.newConversation(request, r).LoadImages), r.options.CheckMedia(true)); err != nil {
 		return nil, err
 	}
-	if err := cmp.Or(h.newConversation(request, r).LoadImages(r.items), r.options.CheckMedia(true)); err != nil {
-		return nil, err
+	isNew, storedCount := c.recordChange(changeID), len(c.Items)
+	added := newPage()
+	for _, item := range c.addItemsOfChange(r.ownItems, changeID) {
+		added.addElement(item.Item.ID, item.format())
 	}
-	return r.items, h.resolveReferences(request, r)
+	if !isNew { // Another request may have deleted them since.
+		c.Items = c.Items[:storedCount]
+		return added, nil
+	}
+	c.hasAddedText = true
+	return added, c.checkSize()
+}
+
+// reportIgnored names the parts of the items of r that no model will get.
+func (r *responseRequest) reportIgnored(header http.Header) {
+	r.options.IgnoreImages(r.items, true)
+	r.options.ReportIgnored(header)
 }
 
 func readConversationMetadata(field jsonbody.Value) (map[string]string, *api.Error) {
@@ -42,14 +62,20 @@ func (h handlers) createConversation(writer http.ResponseWriter, request *api.Re
 	if err != nil {
 		return err
 	}
-	items, err := h.readItems(request, body.GetField("items"))
+	r, err := parseItems(request, body, body.GetField("items"))
 	if err != nil {
 		return err
 	}
 	c := &conversation{ID: "conv_" + rand.Text(), Object: "conversation", CreatedAt: request.GetArrivalTime().Unix(), Metadata: metadata}
-	c.addItems(items)
-	return writeResult(writer, c, h.service.UpdateDocument(request, c.ID, func([]byte) (api.DocumentChange, *api.Error) {
-		return api.DocumentChange{Value: c.encode(), AddsText: true}, nil
+	if _, err := h.addRequestItems(request, r, c, newChangeID(request)); err != nil {
+		return err
+	}
+	r.reportIgnored(writer.Header())
+	return writeResult(writer, c, h.service.UpdateDocument(request, c.ID, func(value []byte) (api.DocumentChange, *api.Error) {
+		if value != nil {
+			return api.DocumentChange{}, nil
+		}
+		return c.newChange(), nil
 	}))
 }
 
@@ -67,38 +93,55 @@ func (h handlers) getConversation(writer http.ResponseWriter, request *api.Reque
 }
 
 func (h handlers) updateConversation(writer http.ResponseWriter, request *api.Request) *api.Error {
-	metadata, err := readConversationMetadata(jsonbody.Parse(request.Content).GetField("metadata"))
+	body, options := jsonbody.Parse(request.Content), new(completion.Options)
+	if !body.HasField("metadata") { // null removes it.
+		body.GetField("metadata").Require()
+	}
+	options.CheckUnreadOptions(body)
+	metadata, err := readConversationMetadata(body.GetField("metadata"))
 	if err != nil {
 		return err
 	}
-	c, err := h.editConversation(request, request.PathValue("id"), func(c *conversation) (*api.DocumentChange, *api.Error) {
-		c.Metadata = metadata
-		return &api.DocumentChange{RemovesText: true}, nil
+	changeID := newChangeID(request)
+	c, err := h.editConversation(request, request.PathValue("id"), func(c *conversation) *api.Error {
+		if c.recordChange(changeID) {
+			c.Metadata, c.hasRemovedText = metadata, true
+		}
+		return nil
 	})
-	return writeResult(writer, c, err)
+	if err != nil {
+		return err
+	}
+	c.Metadata = metadata // A later change may have replaced it.
+	options.ReportIgnored(writer.Header())
+	return writeResult(writer, c, nil)
 }
 
 func (h handlers) deleteConversation(writer http.ResponseWriter, request *api.Request) *api.Error {
 	id := request.PathValue("id")
-	_, err := h.editConversation(request, id, func(*conversation) (*api.DocumentChange, *api.Error) {
-		return &api.DocumentChange{IsDelete: true}, nil
-	})
+	if !conversationIDPattern.MatchString(id) {
+		return newAbsentConversationError(id)
+	}
+	wasFound, err := h.service.DeleteDocument(request, id)
+	if err == nil && !wasFound {
+		return newAbsentConversationError(id)
+	}
 	return writeResult(writer, map[string]any{"id": id, "object": "conversation.deleted", "deleted": true}, err)
 }
 
 func (h handlers) addConversationItems(writer http.ResponseWriter, request *api.Request) *api.Error {
-	items, err := h.readItems(request, jsonbody.Parse(request.Content).GetField("items").Require())
+	body := jsonbody.Parse(request.Content)
+	r, err := parseItems(request, body, body.GetField("items").Require())
 	if err != nil {
 		return err
 	}
 	var added *page
-	_, err = h.editConversation(request, request.PathValue("id"), func(c *conversation) (*api.DocumentChange, *api.Error) {
-		added = newPage()
-		for _, item := range c.addItems(items) {
-			added.addElement(item.Item.ID, item.format())
-		}
-		return &api.DocumentChange{AddsText: true}, nil
+	changeID := newChangeID(request)
+	_, err = h.editConversation(request, request.PathValue("id"), func(c *conversation) (err *api.Error) {
+		added, err = h.addRequestItems(request, r, c, changeID)
+		return err
 	})
+	r.reportIgnored(writer.Header())
 	return writeResult(writer, added, err)
 }
 
@@ -111,14 +154,15 @@ func (h handlers) listConversationItems(writer http.ResponseWriter, request *api
 	if err != nil {
 		return err
 	}
-	result, err := selectPage(query, c.Items, func(item conversationItem) string { return item.Item.ID }, func(item conversationItem) any { return item.format() })
+	items := slices.DeleteFunc(c.Items, func(item conversationItem) bool { return item.IsHidden || item.isReference() })
+	result, err := selectPage(query, items, func(item conversationItem) string { return item.Item.ID }, func(item conversationItem) any { return item.format() })
 	return writeResult(writer, result, err)
 }
 
 // findItem returns the index of the item in the path of request.
 func (c *conversation) findItem(request *api.Request) (int, *api.Error) {
 	id := request.PathValue("item")
-	index := slices.IndexFunc(c.Items, func(item conversationItem) bool { return item.Item.ID == id })
+	index := slices.IndexFunc(c.Items, func(item conversationItem) bool { return item.Item.ID == id && !item.IsHidden })
 	if index < 0 {
 		return 0, api.NewError(wire.CodeNotFound, fmt.Sprintf("Item with id '%.160s' not found in the conversation.", id))
 	}
@@ -138,13 +182,16 @@ func (h handlers) getConversationItem(writer http.ResponseWriter, request *api.R
 }
 
 func (h handlers) deleteConversationItem(writer http.ResponseWriter, request *api.Request) *api.Error {
-	c, err := h.editConversation(request, request.PathValue("id"), func(c *conversation) (*api.DocumentChange, *api.Error) {
-		index, err := c.findItem(request)
-		if err != nil {
-			return nil, err
+	changeID := newChangeID(request)
+	c, err := h.editConversation(request, request.PathValue("id"), func(c *conversation) *api.Error {
+		if !c.recordChange(changeID) {
+			return nil
 		}
-		c.Items = slices.Delete(c.Items, index, index+1)
-		return &api.DocumentChange{RemovesText: true}, nil
+		index, err := c.findItem(request)
+		if err == nil {
+			c.deleteItem(index)
+		}
+		return err
 	})
 	return writeResult(writer, c, err)
 }

@@ -232,7 +232,13 @@ func TestImageRefusals(t *testing.T) {
 	t.Parallel()
 	client := testClient{t: t, url: gatewaytest.StartCluster(t, 3, 0).StartGateway(nil).URL}
 	for name := range imageForms {
-		client.sendImageForm(name, []byte("<svg/>")).expectText(400, "must be a PNG, JPEG, GIF or WebP image")
+		reply := client.sendImageForm(name, []byte("<svg/>"))
+		if strings.HasPrefix(name, "tool") { // An agent cannot remove it from its history.
+			reply.readResult(200)
+			expectEqual(t, name+" is reported", reply.Header.Get(completion.IgnoredOptionsHeader) != "", true)
+		} else {
+			reply.expectText(400, "must be a PNG, JPEG, GIF or WebP image")
+		}
 	}
 	client.sendAgentRequest("responses", `"input":[{"role":"user","content":[{"type":"input_image","file_id":"f1"}]}]`).expectText(400, "keeps no uploaded files")
 	addresses := make([]string, wire.MaxImageCount+1)

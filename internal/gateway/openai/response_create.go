@@ -23,10 +23,10 @@ func (h handlers) resolveResponseRequest(request *api.Request) (*responseRequest
 
 // resolveItems replaces the references among the items of r, and prepends those of its conversation.
 func (h handlers) resolveItems(request *api.Request, r *responseRequest) *api.Error {
-	if err := h.resolveReferences(request, r); err != nil {
-		return err
+	if reference := r.saved.metadata.Options.Conversation; reference != nil {
+		return h.prependConversation(request, r, reference.ID)
 	}
-	return h.prependConversation(request, r)
+	return h.resolveReferences(request, r)
 }
 
 // completeItems adds the whole history to the items of r, and removes what a summary replaces.
@@ -36,9 +36,7 @@ func (h handlers) completeItems(request *api.Request, r *responseRequest) *api.E
 		if _, err := h.prependHistory(request, r, true); err != nil {
 			return err
 		}
-		if slices.ContainsFunc(r.items[:len(r.items)-ownItemCount], func(item completion.Item) bool { return item.Kind == completion.KindToolResult }) {
-			r.options.AllowEarlierMedia()
-		}
+		r.options.AllowMediaAfter(r.items[:len(r.items)-ownItemCount]...)
 	}
 	r.hasHistory = true
 	r.items = completion.RemoveSummarizedItems(r.items)
@@ -90,6 +88,8 @@ func (r *responseRequest) attachSavedResponse(operation *wire.Request, sourceKee
 	} else {
 		metadata.InputHash = completion.HashInput(operation)
 	}
+	metadata.IsSeedRandom = !operation.HasSeed
+	metadata.EndsWithAssistant = operation.Messages[len(operation.Messages)-1].Role == engine.RoleAssistant
 	metadata.CallForms = r.plan.CallForms
 	metadata.IsCompaction = r.options.IsCompaction
 	metadata.Options.Stop = r.plan.Stop
@@ -179,6 +179,9 @@ func (h handlers) createResponse(writer http.ResponseWriter, request *api.Reques
 	}
 	if err := h.resolveItems(request, r); err != nil {
 		return err
+	}
+	if r.sizeRefusal != nil && !r.saved.metadata.IsPrewarm {
+		return attributeError(r.sizeRefusal, conversationField)
 	}
 	conversation := h.newConversation(request, r)
 	needsSummary, err := h.needsSummary(conversation, r)

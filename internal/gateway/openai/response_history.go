@@ -57,7 +57,7 @@ func (h handlers) prependHistory(request *api.Request, r *responseRequest, needs
 
 	previousModel := previous.metadata.Options.Model
 	r.options.Model = cmp.Or(r.options.Model, previousModel)
-	if !r.options.HasSeed {
+	if !r.options.HasSeed && !previous.metadata.IsSeedRandom {
 		r.options.Seed, r.options.HasSeed = previous.callIDs.Seed, true
 	}
 	if r.options.Model != previousModel {
@@ -88,8 +88,9 @@ func (h handlers) appendToPrevious(header http.Header, request *api.Request, ori
 		return nil, err
 	}
 	model := h.service.GetModel(r.options.Model)
-	isSameSampler := model.Name == previous.metadata.Options.Model && r.options.Seed == previous.callIDs.Seed
-	if !model.RendersSuffix || !isSameSampler || model.HasVision && r.options.HasImages() {
+	// Only one response can become the session's next turn, so that may keep a random seed.
+	isSameSampler := model.Name == previous.metadata.Options.Model && (!r.options.HasSeed || r.options.Seed == previous.callIDs.Seed)
+	if !model.RendersSuffix || !isSameSampler || previous.metadata.EndsWithAssistant || model.HasVision && r.options.HasImages() {
 		return nil, nil
 	}
 	if r.plan, err = r.options.Validate(r.items, model); err != nil {

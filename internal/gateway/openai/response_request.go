@@ -2,7 +2,6 @@ package openai
 
 import (
 	"cmp"
-	"slices"
 
 	"github.com/caldera-inference/tandem/engine"
 	"github.com/caldera-inference/tandem/internal/gateway/api"
@@ -21,8 +20,11 @@ type responseRequest struct {
 	saved      *savedResponse
 	items      []completion.Item
 	references []itemReference
-	// ownItems is set by prependConversation to the items of the request itself.
-	ownItems []completion.Item
+	// elements is the request's own input. It is set only if a conversation keeps that, until ownItems replaces it.
+	elements []inputElement
+	ownItems []conversationItem
+	// sizeRefusal is set if the request's conversation has no space for ownItems.
+	sizeRefusal *api.Error
 	// state is the engine's state after the previous response.
 	state []byte
 	// previousKey is the key of the previous response's session, if that has the same instructions and tools.
@@ -64,12 +66,8 @@ func parseResponseRequest(content []byte) (*responseRequest, *api.Error) {
 	if input.IsString() {
 		r.items = append(r.items, completion.NewTextItem(engine.RoleUser, input.GetString()))
 	} else {
-		r.items = slices.Grow(r.items, input.CountElements())
-		for element := range input.ListElements("a string or an array of items") {
-			r.readItem(element.GetObject())
-		}
+		r.readItems(input, "a string or an array of items", !body.GetField(conversationField).IsEmpty())
 	}
-	r.options.BindImages(r.items)
 	r.options.ReadToolChoice(body)
 	readOutputOptions(body, r.options)
 	r.saved = readSavedOptions(body, r.options)

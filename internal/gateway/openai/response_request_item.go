@@ -2,11 +2,36 @@ package openai
 
 import (
 	"fmt"
+	"slices"
 
 	"github.com/caldera-inference/tandem/engine"
 	"github.com/caldera-inference/tandem/internal/gateway/completion"
 	"github.com/caldera-inference/tandem/internal/gateway/jsonbody"
 )
+
+// readItems adds the elements of input, and with keepsElements also sets r.elements.
+func (r *responseRequest) readItems(input jsonbody.Value, expectedType string, keepsElements bool) {
+	r.items = slices.Grow(r.items, input.CountElements())
+	for element := range input.ListElements(expectedType) {
+		firstIndex := len(r.items)
+		r.readItem(element.GetObject())
+		if keepsElements {
+			r.elements = append(r.elements, inputElement{element, firstIndex, len(r.items)})
+		}
+	}
+	r.options.BindImages(r.items)
+}
+
+// getItemType returns the type of an element of input, which a message or a reference may omit.
+func getItemType(object *jsonbody.Object) string {
+	switch itemType := object.GetField("type").GetString(); {
+	case itemType != "":
+		return itemType
+	case object.GetField("role").IsNull() && !object.GetField("id").IsNull():
+		return "item_reference"
+	}
+	return "message"
+}
 
 // readItem adds an element of input.
 func (r *responseRequest) readItem(object *jsonbody.Object) {
@@ -14,12 +39,8 @@ func (r *responseRequest) readItem(object *jsonbody.Object) {
 	if options.IsCompaction {
 		object.RecordRefusal("must not follow a compaction_trigger")
 	}
-	itemType := object.GetField("type").GetString()
-	if itemType == "" && object.GetField("role").IsNull() && !idField.IsNull() {
-		itemType = "item_reference"
-	}
-	switch itemType {
-	case "", "message":
+	switch itemType := getItemType(object); itemType {
+	case "message":
 		item := readMessageText(options, object)
 		options.CheckUnreadContent(object, hasText(item))
 		r.addItem(object, item)

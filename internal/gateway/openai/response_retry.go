@@ -32,7 +32,7 @@ func (h handlers) replayKeyedResponse(writer http.ResponseWriter, request *api.R
 		return false, completion.DiscardAbandonedTurn(h.service, request.Tenant, call.Reply)
 	}
 	stored.turn, stored.large = completion.NewTurnID(request.Tenant, call.Reply), r.saved.large
-	if err := h.joinConversation(request, r, stored.turn); err != nil { // The first request may have failed before.
+	if err := h.rejoinConversation(request, r, stored.turn); err != nil {
 		call.Close()
 		return false, err
 	}

@@ -47,6 +47,12 @@ type responseMetadata struct {
 	OptionsHash uint64 `json:"options_hash"`
 	// RequestHash is the completion.HashRequest of a request with an idempotency key.
 	RequestHash uint64 `json:"request_hash,omitempty"`
+	// ConversationPrefix describes the items of Options.Conversation that the input has.
+	ConversationPrefix *conversationPrefix `json:"conversation_prefix,omitempty"`
+	// IsSeedRandom reports that no client has sent the turn's seed, so a later response does not inherit it.
+	IsSeedRandom bool `json:"is_seed_random,omitempty"`
+	// EndsWithAssistant reports that the input's last message is an assistant's. A later prompt joins the output to that.
+	EndsWithAssistant bool `json:"ends_with_assistant,omitempty"`
 	// ItemsEnd is the offset after the last item in the turn's Source.
 	ItemsEnd int `json:"items_end"`
 	// IsPartial reports that the whole exceeds wire.MaxMetadataSize, and so ends the turn's Source.

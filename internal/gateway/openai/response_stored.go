@@ -153,19 +153,22 @@ func (h handlers) cancelResponse(writer http.ResponseWriter, request *api.Reques
 	return h.writeResponse(writer, request)
 }
 
-// deleteResponse erases one turn, even a lost one, whose input the store still has.
+// deleteResponse erases one turn, even a lost one, whose input the store still has. An erasure must read the
+// session, so one that is damaged is deleted with all its turns.
 func (h handlers) deleteResponse(writer http.ResponseWriter, request *api.Request) *api.Error {
-	query := newPathQuery(request, false)
+	query, kind := newPathQuery(request, false), wire.OperationErase
 	stored, err := h.findResponse(request.Context(), query)
-	if err != nil && err.Status != http.StatusGone {
-		return err
+	if err == nil || err.Status == http.StatusGone {
+		err = h.leaveConversation(request, query, stored)
 	}
-	if err := h.settleConversation(request, stored); err != nil {
+	if err != nil && err.Code == wire.CodeStoreCorrupt {
+		kind = wire.OperationDelete
+	} else if err != nil {
 		return err
 	}
 	// The response existed. An erasure that is repeated after a failover may find that its
 	// first attempt has already ended the session.
-	operation, _ := query.newOperation(wire.OperationErase) // findResponse has checked the ID.
+	operation, _ := query.newOperation(kind) // findResponse has checked the ID.
 	_, err = h.service.Call(request.Context(), request.Tenant, operation)
 	if err != nil && err.Code != wire.CodeNotFound {
 		return query.translateError(err)
