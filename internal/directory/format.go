@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"hash/crc32"
+	"time"
 
 	"github.com/caldera-inference/tandem/engine"
 	"github.com/caldera-inference/tandem/internal/protocol/wire"
@@ -76,6 +77,7 @@ type memberFields struct {
 	MinProtocol      uint16          `json:"min_protocol"`
 	MaxProtocol      uint16          `json:"max_protocol"`
 	Store            string          `json:"store,omitempty"`
+	IdleTimeout      time.Duration   `json:"idle_timeout_ns,omitempty"`
 	Cell             wire.CellID     `json:"cell,omitempty"`
 }
 

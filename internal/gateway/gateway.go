@@ -24,10 +24,12 @@ import (
 	"github.com/caldera-inference/tandem/internal/gateway/cellpool"
 	"github.com/caldera-inference/tandem/internal/gateway/httpstream"
 	"github.com/caldera-inference/tandem/internal/gateway/imagefile"
+	"github.com/caldera-inference/tandem/internal/gateway/openai"
 	"github.com/caldera-inference/tandem/internal/gateway/queue"
 	"github.com/caldera-inference/tandem/internal/gateway/router"
 	"github.com/caldera-inference/tandem/internal/gateway/storesweep"
 	"github.com/caldera-inference/tandem/internal/member/history"
+	"github.com/caldera-inference/tandem/internal/member/retention"
 	"github.com/caldera-inference/tandem/internal/member/tenant"
 	"github.com/caldera-inference/tandem/internal/member/transport"
 	"github.com/caldera-inference/tandem/internal/protocol/wire"
@@ -91,17 +93,18 @@ type Stats struct {
 
 // Gateway is one gateway member. It is safe for concurrent use.
 type Gateway struct {
-	config  Config
-	cells   *cellpool.Pool
-	server  *httpstream.Server
-	service *api.Service
-	queue   *queue.Runner
-	keys    *tenant.KeyFile // nil without API keys
-	origins originPolicy
-	ledger  *tenant.Ledger
-	pauses  prometheus.Histogram
-	stalls  prometheus.Counter
-	history history.Recorder
+	config    Config
+	cells     *cellpool.Pool
+	server    *httpstream.Server
+	service   *api.Service
+	queue     *queue.Runner
+	keys      *tenant.KeyFile // nil without API keys
+	origins   originPolicy
+	ledger    *tenant.Ledger
+	retention *retention.Tracker
+	pauses    prometheus.Histogram
+	stalls    prometheus.Counter
+	history   history.Recorder
 	// storeRunner is nil without a store. storeMismatch describes a member with another store, or is "".
 	storeRunner   *storesweep.Runner
 	storeMismatch atomic.Value
@@ -131,9 +134,9 @@ func New(config Config) (*Gateway, error) {
 	if err != nil {
 		return nil, err
 	}
-	config.Self.Kind = wire.KindGateway
+	config.Self.Kind, config.Self.IdleTimeout = wire.KindGateway, config.IdleTimeout
 	g := &Gateway{config: config, keys: keys, ledger: tenant.NewLedger(config.Self.ID), drainStarted: make(chan struct{})}
-	g.renamed = make(chan struct{})
+	g.renamed, g.retention = make(chan struct{}), retention.NewTracker(config.IdleTimeout)
 	g.origins, err = newOriginPolicy(config.AllowedOrigins, keys != nil)
 	if err != nil {
 		return nil, err
@@ -157,6 +160,7 @@ func New(config Config) (*Gateway, error) {
 	}
 	g.service = api.NewService(api.Config{
 		Store: config.Store, StoredUsage: storedUsage, IdleTimeout: config.IdleTimeout,
+		Retention: g.retention, ListPendingSessions: openai.ListPendingSessions,
 		Cells: g.cells, Queue: g.queue, Streams: g.server, History: &g.history, Protection: config.Protection,
 		Keys: keys, Ledger: g.ledger, Logger: config.Logger, Registerer: config.Registerer, ImageHosts: config.ImageHosts,
 	})
@@ -242,6 +246,7 @@ func (g *Gateway) GetStats() Stats {
 
 func (g *Gateway) setMembers(members []*wire.Member, largestCount int) {
 	g.service.SetMembers(members)
+	g.retention.SetMembers(members)
 	g.observeStoreMembers(members)
 	g.ledger.SetMemberCount(largestCount)
 }

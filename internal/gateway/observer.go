@@ -32,16 +32,21 @@ func (o *cellObserver) Run(ctx context.Context, client *directory.Client) {
 	var validUntil atomic.Pointer[time.Time]
 	group.Go(func() {
 		o.gateway.maintainRegistration(ctx, client, func(registration wire.Registration, expiryTime time.Time) {
+			if registration == 0 { // The directory may have been restored.
+				o.gateway.requestResidencyCheck()
+			}
 			validUntil.Store(&expiryTime)
 			o.cell.SetRegistration(registration, expiryTime)
 		})
 	})
 	group.Go(func() { o.recordOutages(ctx, client, &validUntil) })
 	group.Go(func() { o.sweeper.run(ctx, client) })
+	group.Go(func() { o.gateway.followRetention(ctx, client, o.cell.ID) })
 	if o.gateway.keys != nil {
 		group.Go(func() { o.gateway.watchUsage(ctx, client) })
 	}
 	group.Wait()
+	o.gateway.requestResidencyCheck() // The cell has been removed or has another directory.
 }
 
 // recordOutages asks etcd for its quorum only while the renewal of the registration that expires at validUntil is overdue.

@@ -49,8 +49,8 @@ func (g *Gateway) ListStoredSessions(ctx context.Context, tenantName string, sha
 
 func (g *Gateway) newStoreRunner(usage *storesweep.Usage) *storesweep.Runner {
 	runner := storesweep.NewRunner(storesweep.Config{
-		Bucket: g.config.Store, IdleTimeout: g.config.IdleTimeout, ResidentTimeout: g.config.ResidentTimeout,
-		GetTenantTimeout: g.service.GetIdleTimeout, ExpireSession: g.expireSession, Logger: g.config.Logger,
+		Bucket: g.config.Store, ResidentTimeout: g.config.ResidentTimeout,
+		Retention: g.retention, CheckSession: g.checkStoredSession, Logger: g.config.Logger,
 	}, usage)
 	addGauge := func(name, help string, getValue func(*StoreStatus) int64) {
 		promauto.With(g.config.Registerer).NewGaugeFunc(prometheus.GaugeOpts{Name: metricPrefix + name, Help: help},
@@ -67,16 +67,24 @@ func (g *Gateway) newStoreRunner(usage *storesweep.Usage) *storesweep.Runner {
 	return runner
 }
 
-// expireSession is storesweep.Config.ExpireSession. A request deletes an expired session that it finds.
-func (g *Gateway) expireSession(ctx context.Context, key string, isDamaged bool) error {
+// checkStoredSession is storesweep.Config.CheckSession. The status request does that work.
+func (g *Gateway) checkStoredSession(ctx context.Context, key string, isDamaged bool) error {
 	request := wire.Request{Operation: wire.OperationStatus, Key: key, IsSweep: true}
-	if isDamaged {
+	_, err := g.service.Call(ctx, tenant.Tenant{}, request)
+	if isDamaged && err != nil && err.Code == wire.CodeStoreCorrupt {
 		request.Operation = wire.OperationDelete
+		_, err = g.service.Call(ctx, tenant.Tenant{}, request)
 	}
-	if _, err := g.service.Call(ctx, tenant.Tenant{}, request); err != nil && err.Retryable {
+	if err != nil && err.Retryable {
 		return err
 	}
 	return nil
+}
+
+func (g *Gateway) requestResidencyCheck() {
+	if g.storeRunner != nil {
+		g.storeRunner.RequestResidencyCheck()
+	}
 }
 
 // isKeptInStore reports whether a session that has lost its nodes was idle, and so has lost nothing.
@@ -92,7 +100,7 @@ func (g *Gateway) isKeptInStore(ctx context.Context, key string) bool {
 func (g *Gateway) observeStoreMembers(members []*wire.Member) {
 	self := &g.config.Self
 	if g.storeRunner != nil {
-		g.storeRunner.IsElected.Store(!slices.ContainsFunc(members, func(member *wire.Member) bool {
+		g.storeRunner.SetElected(!slices.ContainsFunc(members, func(member *wire.Member) bool {
 			return member.Kind == wire.KindGateway && member.Store == self.Store && member.ID < self.ID
 		}))
 	}

@@ -122,7 +122,7 @@ func completeSessionConfig(config *nodeconfig.Config, info engine.Info) {
 	self.ID, self.Kind = wire.MemberID(rand.Uint64N(math.MaxUint64)+1), wire.KindNode
 	self.Fingerprint = wire.FormatFingerprint(info)
 	self.EndlessModels = info.EndlessModels
-	self.IsExact = info.IsExact
+	self.IsExact, self.IdleTimeout = info.IsExact, config.IdleTimeout
 	self.RendersSuffix, self.SupportsRaw, self.VisionModels = info.RendersSuffix, info.SupportsRaw, info.VisionModels
 	self.AppliesCacheSalt, self.LimitedOptions, self.Features = true, info.LimitedOptions, info.Features
 	self.MaxContextTokens, self.MemoryBytes = config.GetContextLimit(), config.MemoryBytes
@@ -141,6 +141,7 @@ func (n *Node) Run(ctx context.Context) error {
 	var tasks sync.WaitGroup
 	tasks.Go(func() { n.config.Directory.Register(ctx, n.config.Session.Self, n.setRegistration) })
 	tasks.Go(func() { n.watchMembers(ctx) })
+	tasks.Go(func() { n.watchRetention(ctx) })
 	tasks.Go(func() { n.events.runLogger(ctx) })
 	tasks.Go(func() { n.publishUsage(ctx) })
 	tasks.Go(func() { n.trimStore(ctx) })

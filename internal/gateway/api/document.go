@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"math/rand/v2"
 	"time"
 
@@ -13,8 +14,6 @@ import (
 )
 
 const (
-	// documentPrefix starts the ID of a document. No session ID has a dot.
-	documentPrefix = "document."
 	// A change that conflicts with another is repeated after a random delay, until storeTimeout has elapsed.
 	maxDocumentRetryDelay = 50 * time.Millisecond
 	// maxDocumentFailureCount limits the writes of one change that fail for another cause.
@@ -63,11 +62,11 @@ func (s *Service) changeDocument(request *Request, name string, change func(docu
 	if request.slot.release() {
 		defer request.slot.acquire(context.WithoutCancel(ctx))
 	}
-	key := owner.MakeKey(documentPrefix + name)
+	key := owner.MakeKey(sessionstore.DocumentPrefix + name)
 	environment := s.newStoreEnvironment(key, nil)
 	var writeError error
 	for deadline, failureCount := time.Now().Add(storeTimeout), 0; ; environment.Sleep(ctx, rand.N(maxDocumentRetryDelay)) {
-		document, err := loadDocument(ctx, environment, owner.IdleTimeout)
+		document, err := loadDocument(ctx, environment)
 		if errors.Is(err, sessionstore.ErrConflict) && time.Now().Before(deadline) {
 			continue
 		}
@@ -108,16 +107,20 @@ func describeDocumentError(err error) *Error {
 }
 
 // loadDocument deletes one that has expired.
-func loadDocument(ctx context.Context, environment storeEnvironment, tenantTimeout time.Duration) (document *sessionstore.Session, err error) {
+func loadDocument(ctx context.Context, environment storeEnvironment) (document *sessionstore.Session, err error) {
 	err = environment.CallStore(ctx, func(ctx context.Context, store sessionstore.Store) (err error) {
-		if document, err = store.LoadHead(ctx, environment.key); err != nil || !document.Exists() {
-			return err
-		}
-		if document.Head.IdleTimeout = cmp.Or(tenantTimeout, document.Head.IdleTimeout); document.IsExpired(time.Now()) {
-			return store.Delete(ctx, document)
-		}
-		return nil
+		document, err = store.LoadHead(ctx, environment.key)
+		return err
 	})
+	if err != nil || !document.Exists() {
+		return document, err
+	}
+	switch isExpired, refusal := storerouter.CheckExpiry(ctx, environment, document); {
+	case refusal != nil:
+		err = fmt.Errorf("the expiry of %s cannot be determined: %s", environment.key, refusal.Code)
+	case isExpired:
+		err = environment.CallStore(ctx, func(ctx context.Context, store sessionstore.Store) error { return store.Delete(ctx, document) })
+	}
 	return document, err
 }
 

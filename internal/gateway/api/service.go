@@ -24,6 +24,7 @@ import (
 	"github.com/caldera-inference/tandem/internal/gateway/queue"
 	"github.com/caldera-inference/tandem/internal/gateway/storesweep"
 	"github.com/caldera-inference/tandem/internal/member/history"
+	"github.com/caldera-inference/tandem/internal/member/retention"
 	"github.com/caldera-inference/tandem/internal/member/tenant"
 	"github.com/caldera-inference/tandem/internal/protocol/prefix"
 	"github.com/caldera-inference/tandem/internal/protocol/wire"
@@ -44,8 +45,12 @@ type Config struct {
 	// Store and StoredUsage are nil without a store.
 	Store       objectstore.Bucket
 	StoredUsage *storesweep.Usage
-	// IdleTimeout is that of the documents whose tenant has none.
+	// IdleTimeout is the gateway's flag, which the headers of documents record.
 	IdleTimeout time.Duration
+	Retention   *retention.Tracker
+	// ListPendingSessions returns the keys of the sessions whose results the document of owner with value awaits. The
+	// document does not expire before they do.
+	ListPendingSessions func(owner tenant.Tenant, value []byte) []string
 	// History may be nil.
 	History *history.Recorder
 	// Keys is nil on a gateway without API keys.

@@ -60,19 +60,11 @@ func (e storeEnvironment) CallStore(parent context.Context, call func(context.Co
 
 func (storeEnvironment) GetTime() time.Time { return time.Now() }
 
-// GetIdleTimeout returns the tenant's own idle timeout, or 0.
-func (s *Service) GetIdleTimeout(tenantName string) time.Duration {
-	if s.config.Keys == nil {
-		return 0
-	}
-	return s.config.Keys.GetIdleTimeout(tenantName)
-}
-
 // routeOperation returns the reply of a cell or of the store. Any events go to c.
 func (c *Call) routeOperation(ctx context.Context, operation wire.Request) *wire.Reply {
 	s, handler := c.service, (*callHandler)(c)
 	tenantName, _ := tenant.SplitKey(operation.Key)
-	operation.IdleTimeout = s.GetIdleTimeout(tenantName)
+	operation.IdleTimeout = s.config.Keys.GetKeys().GetIdleTimeout(tenantName)
 	if s.config.Store == nil {
 		return s.config.Cells.Call(ctx, operation, handler)
 	}
@@ -115,7 +107,6 @@ func (s *Service) Branch(ctx context.Context, owner tenant.Tenant, source wire.R
 	if err := s.config.StoredUsage.CheckQuota(ctx, owner); err != nil {
 		return nil, NewError(CodeQuotaExceeded, err.Error())
 	}
-	source.IdleTimeout = owner.IdleTimeout
 	reply := storerouter.Branch(ctx, s.newStoreEnvironment(key, nil), source, key, wire.UID(rand.Uint64()|1)).Reply
 	if reply.Code != wire.CodeOK {
 		return nil, NewError(reply.Code, reply.Message)

@@ -11,9 +11,6 @@ import (
 	"github.com/caldera-inference/tandem/internal/store/sessionstore"
 )
 
-// A read renews a session only after one part in renewalDivisor of its idle timeout, so that most need no write.
-const renewalDivisor = 1000
-
 // answerFromLog answers a read, status, cancel or erase of a session that has no running turn. reply is the cell's.
 func (p *procedure) answerFromLog(ctx context.Context, reply *wire.Reply, session *sessionstore.Session) Result {
 	request, log := &p.request, &session.Log
@@ -31,7 +28,7 @@ func (p *procedure) answerFromLog(ctx context.Context, reply *wire.Reply, sessio
 	case request.Operation == wire.OperationErase && !turn.IsErased:
 		failure = p.eraseTurn(ctx, session, turn.Index)
 		turn = log.GetTurn(turn.Index)
-	case request.RenewsSession && p.environment.GetTime().Sub(session.UsedAt) > session.Head.IdleTimeout/renewalDivisor:
+	case p.needsRenewal(session):
 		failure = p.changeSession(ctx, session, sessionstore.Store.Renew)
 	}
 	if failure != nil {
@@ -59,7 +56,7 @@ func (p *procedure) answerWithoutCell(ctx context.Context, outage *wire.Reply) R
 	if request.Operation != wire.OperationRead && (request.Operation != wire.OperationStatus || !request.NeedsSource) {
 		return Result{Reply: outage}
 	}
-	if session, err := p.loadSession(ctx, true); err == nil && session.Exists() && !p.isExpired(session) {
+	if session, err := p.loadSession(ctx, true); err == nil && session.Exists() && !p.mayBeExpired(ctx, session) {
 		if result, isAnswered := ReadFinishedTurn(request, session); isAnswered {
 			return result
 		}

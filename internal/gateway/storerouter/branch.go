@@ -16,7 +16,7 @@ func Branch(ctx context.Context, environment Environment, source wire.Request, k
 	if refusal != nil {
 		return *refusal
 	}
-	statusRequest := wire.Request{Operation: wire.OperationStatus, Key: key, IdleTimeout: source.IdleTimeout}
+	statusRequest := wire.Request{Operation: wire.OperationStatus, Key: key}
 	target := &procedure{environment: environment, request: statusRequest}
 	return target.repeatRounds(ctx, func(ctx context.Context) Result {
 		// The load comes first, so that the write conflicts with any session that the status misses.

@@ -77,9 +77,9 @@ func (p *procedure) deleteSession(ctx context.Context) Result {
 	}
 	session, refusal := p.loadDeletableSession(ctx)
 	if session != nil {
-		wasVisible := !p.isExpired(session)
+		wasExpired, _ := CheckExpiry(ctx, p.environment, session)
 		refusal = p.deleteStoredSession(ctx, session)
-		p.isDeleted = p.isDeleted || wasVisible && refusal == nil
+		p.isDeleted = p.isDeleted || !wasExpired && refusal == nil
 	}
 	// A resident session that the store lacked before the delete is the key's next one.
 	if refusal != nil && (before != nil || refusal.Code != wire.CodeRetry) {

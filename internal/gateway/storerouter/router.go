@@ -27,6 +27,10 @@ type Environment interface {
 	CallDirectory(ctx context.Context, id wire.CellID, request wire.DirectoryRequest) wire.DirectoryResult
 	// CallStore returns the result of call, which it may give a deadline.
 	CallStore(ctx context.Context, call func(context.Context, sessionstore.Store) error) error
+	// GetIdleTimeout returns the result of the gateway's retention.Policy for head, and whether that policy is complete.
+	GetIdleTimeout(head *sessionstore.Header) (timeout time.Duration, isKnown bool)
+	// ListPendingSessions returns the keys of the sessions that keep the document with head from expiring.
+	ListPendingSessions(head *sessionstore.Header) []string
 	GetTime() time.Time
 	Sleep(ctx context.Context, duration time.Duration)
 }
@@ -46,8 +50,7 @@ type procedure struct {
 	isDeleted bool
 }
 
-// Route returns the answer to request, from a cell or from the store. Request.IdleTimeout, unless it is 0, replaces
-// the timeout that a session has in the store.
+// Route returns the answer to request, from a cell or from the store.
 func Route(ctx context.Context, environment Environment, request wire.Request) Result {
 	if request.KeyIsNew {
 		return createWithNewKey(ctx, environment, request)
@@ -115,17 +118,16 @@ func (p *procedure) routeRequest(ctx context.Context) Result {
 		return Result{Reply: reply}
 	}
 	session, err := p.loadSession(ctx, !p.startsTurn() && !p.request.IsSweep)
+	if result := p.deleteIfExpired(ctx, session); result != nil {
+		return *result
+	}
 	switch {
-	case session.Exists() && p.isExpired(session):
-		return p.continueAfter(p.deleteStoredSession(ctx, session))
 	case err != nil:
 		return DescribeStoreError(err)
 	case !session.Exists() || !p.request.AcceptsSession(session.Head.UID):
 		return p.answerAbsence(ctx, reply, session)
-	case p.request.IsSweep && (session.Head.IsRunning || session.Head.IsLost):
-		return newRefusal(wire.CodeSessionLost, "")
 	case p.request.IsSweep:
-		return Result{Reply: &wire.Reply{StoredUID: session.Head.UID}}
+		return p.answerSweep(ctx, session)
 	}
 	if session.Head.IsRunning {
 		if refusal := p.changeSession(ctx, session, sessionstore.Store.MarkLost); refusal != nil {
@@ -160,14 +162,6 @@ func (p *procedure) loadSession(ctx context.Context, needsLog bool) (*sessionsto
 		return err
 	})
 	return session, err
-}
-
-// isExpired is false for a session whose last object could not be read.
-func (p *procedure) isExpired(session *sessionstore.Session) bool {
-	if p.request.IdleTimeout != 0 {
-		session.Head.IdleTimeout = p.request.IdleTimeout
-	}
-	return !session.UsedAt.IsZero() && session.IsExpired(p.environment.GetTime())
 }
 
 // DescribeStoreError returns the refusal for an error of package sessionstore.

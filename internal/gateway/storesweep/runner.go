@@ -2,6 +2,7 @@ package storesweep
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"sync"
 	"sync/atomic"
@@ -13,16 +14,14 @@ const (
 	pollInterval = 5 * time.Second
 	// The pause after a sweep is pauseFactor times its duration, which bounds its share of a core and of the requests.
 	pauseFactor = 10
-	// sweepTimeout ends a sweep that a stalled request would block forever.
-	sweepTimeout = 6 * time.Hour
 )
 
 // Runner does one gateway's part. It is safe for concurrent use.
 type Runner struct {
 	config Config
 	usage  *Usage
-	// IsElected makes this gateway the one that sweeps.
-	IsElected atomic.Bool
+	// isElected makes this gateway the one that sweeps, and needsResidencyCheck is an argument of its next Sweep.
+	isElected, needsResidencyCheck atomic.Bool
 
 	summary               atomic.Pointer[Summary]
 	readError, sweepError atomic.Pointer[error]
@@ -36,6 +35,16 @@ func NewRunner(config Config, usage *Usage) *Runner {
 	r.sweepError.Store(new(error))
 	return r
 }
+
+// SetElected decides whether this gateway is the one that sweeps.
+func (r *Runner) SetElected(isElected bool) {
+	if wasElected := r.isElected.Swap(isElected); !wasElected {
+		r.RequestResidencyCheck() // The previous sweeper may have ended together with the directory.
+	}
+}
+
+// RequestResidencyCheck reports that a directory may have lost records.
+func (r *Runner) RequestResidencyCheck() { r.needsResidencyCheck.Store(true) }
 
 // Run returns when ctx ends.
 func (r *Runner) Run(ctx context.Context) {
@@ -60,7 +69,7 @@ func (r *Runner) pollSummary(parent context.Context) time.Duration {
 	defer cancel()
 	summary, err := ReadSummary(ctx, r.config.Bucket)
 	if err == nil {
-		summary.Deadlines = nil // Only a sweep needs them, and reads them itself.
+		summary.LastUses = nil // Only a sweep needs them, and reads them itself.
 		r.summary.Store(summary)
 		r.usage.applySummary(summary)
 	}
@@ -69,16 +78,21 @@ func (r *Runner) pollSummary(parent context.Context) time.Duration {
 }
 
 func (r *Runner) sweepIfElected(parent context.Context) time.Duration {
-	if !r.IsElected.Load() || !r.IsStoreAvailable() {
+	if !r.isElected.Load() || !r.IsStoreAvailable() {
 		r.sweepError.Store(new(error))
 		return pollInterval
 	}
-	ctx, cancel := context.WithTimeout(parent, sweepTimeout)
-	defer cancel()
-	start := time.Now()
-	err := Sweep(ctx, r.config, start)
+	start, checksResidencies := time.Now(), r.needsResidencyCheck.Swap(false)
+	hasSummary, err := Sweep(parent, r.config, start, checksResidencies)
+	if checksResidencies && !hasSummary {
+		r.RequestResidencyCheck()
+	}
 	r.recordError(parent, &r.sweepError, "the sweep of the store is incomplete and will be repeated", err)
-	return max(pauseFactor*time.Since(start), pollInterval)
+	workDuration := time.Since(start)
+	if errors.Is(err, context.DeadlineExceeded) {
+		workDuration -= inspectionTimeout // The wait for a stalled request has loaded nothing.
+	}
+	return max(pauseFactor*workDuration, pollInterval)
 }
 
 // recordError logs err only if the previous result was none.

@@ -4,7 +4,6 @@
 package storesweep
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -15,6 +14,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/caldera-inference/tandem/internal/member/retention"
 	"github.com/caldera-inference/tandem/internal/member/tenant"
 	"github.com/caldera-inference/tandem/internal/store/objectstore"
 	"github.com/caldera-inference/tandem/internal/store/sessionstore"
@@ -25,25 +25,26 @@ const (
 	GracePeriod = 24 * time.Hour
 	// inspectionTimeout also bounds the time from a listing to a delete that relies on it.
 	inspectionTimeout = time.Minute
+	// requestTimeout limits each other request, and each page of a listing.
+	requestTimeout = 30 * time.Second
 	// inspectionConcurrency sessions are inspected at once.
 	inspectionConcurrency = 32
 	// writeDuration covers the time from an object's ModTime until a listing shows it.
 	writeDuration = 15 * time.Second
-	// maxDeadlineCount bounds Summary.Deadlines.
-	maxDeadlineCount = 100_000
+	// maxLastUseCount bounds Summary.LastUses.
+	maxLastUseCount = 100_000
 )
 
 // Config holds what a sweep depends on.
 type Config struct {
 	Bucket objectstore.Bucket
-	// IdleTimeout and ResidentTimeout are the gateway's flags.
-	IdleTimeout, ResidentTimeout time.Duration
-	// GetTenantTimeout returns the tenant's own idle timeout, or 0.
-	GetTenantTimeout func(tenantName string) time.Duration
-	// ExpireSession deletes the session with key unless it is resident or has been renewed. With isDamaged, it deletes
-	// the session in any case.
-	ExpireSession func(ctx context.Context, key string, isDamaged bool) error
-	Logger        *slog.Logger
+	// ResidentTimeout is the gateway's flag.
+	ResidentTimeout time.Duration
+	Retention       *retention.Tracker
+	// CheckSession deletes the session with key if it has expired, and closes its residency if that was lost. With
+	// isDamaged, it deletes the session unless that is resident.
+	CheckSession func(ctx context.Context, key string, isDamaged bool) error
+	Logger       *slog.Logger
 }
 
 // sweep is one pass over the store.
@@ -51,64 +52,28 @@ type sweep struct {
 	Config
 	now      time.Time
 	previous *Summary
+	// checksResidencies reports that the directory may have lost the records of recent residencies.
+	checksResidencies bool
 
 	mutex sync.Mutex
 	next  *Summary
 }
 
-// chain is the listed objects of one session key.
-type chain struct {
-	key       string
-	objects   []objectstore.Object
-	sequences []uint64
-}
-
-func (c *chain) getHead() objectstore.Object { return c.objects[len(c.objects)-1] }
-
-func (c *chain) sumSizes() (size int64) {
-	for _, object := range c.objects {
-		size += object.Size
-	}
-	return size
-}
-
-// visitChains calls visit with each chain below prefix.
-func visitChains(ctx context.Context, bucket objectstore.Bucket, prefix string, visit func(*chain)) error {
-	var current *chain
-	for object, err := range bucket.List(ctx, prefix) {
-		if err != nil {
-			return err
-		}
-		key, sequence, isValid := sessionstore.ParseObjectKey(object.Key)
-		if !isValid {
-			continue
-		}
-		if current != nil && current.key != key {
-			visit(current)
-			current = nil
-		}
-		if current == nil {
-			current = &chain{key: key}
-		}
-		current.objects, current.sequences = append(current.objects, object), append(current.sequences, sequence)
-	}
-	if current != nil {
-		visit(current)
-	}
-	return nil
-}
-
 // Sweep lists the whole store once, reads only the sessions that are new or due, and stores its Summary. It is harmless
-// if two gateways sweep at once.
-func Sweep(ctx context.Context, config Config, now time.Time) error {
+// if two gateways sweep at once. With checksResidencies, it also looks for the lost residencies that have left no record,
+// whose idle timeouts start only once they are found. hasSummary reports that no later sweep needs to repeat that.
+func Sweep(ctx context.Context, config Config, now time.Time, checksResidencies bool) (hasSummary bool, err error) {
 	previous, err := ReadSummary(ctx, config.Bucket)
 	if err != nil {
-		return err
+		return false, err
 	}
-	s := &sweep{Config: config, now: now, previous: previous, next: &Summary{StartedAt: now, Tenants: map[string]int64{}, Deadlines: map[string]time.Time{}}}
-	for object, err := range config.Bucket.List(ctx, summaryPrefix) {
+	config.Retention.SetSweptOptions(previous.Options)
+	s := &sweep{Config: config, now: now, previous: previous, checksResidencies: checksResidencies, next: &Summary{
+		StartedAt: now, Tenants: map[string]int64{}, Options: map[string]time.Duration{}, LastUses: map[string]time.Time{},
+	}}
+	for object, err := range listObjects(ctx, config.Bucket, summaryPrefix) {
 		if err != nil {
-			return err
+			return false, err
 		}
 		s.next.InspectedUntil = object.ModTime.Add(-writeDuration)
 	}
@@ -118,35 +83,57 @@ func Sweep(ctx context.Context, config Config, now time.Time) error {
 		tenantName, _ := tenant.SplitKey(listed.key)
 		s.next.Tenants[tenantName] += listed.sumSizes()
 		s.next.ObjectCount += len(listed.objects)
-		if s.isDue(listed) {
-			inspections.Go(func() error { return s.inspectSession(ctx, listed) })
-		} else if deadline, exists := previous.Deadlines[listed.key]; exists {
-			s.recordDeadline(listed.key, deadline)
+		if !s.isDue(listed) {
+			if usedAt, exists := previous.LastUses[listed.key]; exists {
+				s.recordLastUse(listed, usedAt)
+			}
+			return
 		}
+		inspections.Go(func() error {
+			if err := s.inspectSession(ctx, listed); err != nil {
+				s.recordLastUse(listed, time.Time{})
+				return fmt.Errorf("session %s: %w", listed.key, err)
+			}
+			return nil
+		})
 	})
 	inspectionError := inspections.Wait()
 	if listError != nil {
-		return listError
+		return false, listError
 	}
-	if inspectionError != nil {
-		s.next.InspectedUntil = previous.InspectedUntil
+	policy, _ := s.Retention.GetPolicy(false)
+	for tenantName := range s.next.Tenants {
+		if option, isKnown := policy.Options[tenantName]; isKnown {
+			s.next.Options[tenantName] = option
+		}
 	}
 	s.next.Duration = time.Since(now)
-	return errors.Join(inspectionError, s.removeProbes(ctx), s.next.write(ctx, config.Bucket))
+	err = s.next.write(ctx, config.Bucket)
+	return err == nil, errors.Join(inspectionError, err, s.removeProbes(ctx))
 }
 
-// getExpectedTimeout returns the idle timeout that the sweep assumes for a session whose header it has not read.
-func (s *sweep) getExpectedTimeout(key string) time.Duration {
+// hasTimedOut reports whether the idle timeout of the session with key has elapsed since usedAt. writtenTimeout is that
+// of its header, or 0 for a lower bound. Nothing times out while the configuration is unknown.
+func (s *sweep) hasTimedOut(key string, usedAt time.Time, writtenTimeout time.Duration) bool {
 	tenantName, _ := tenant.SplitKey(key)
-	return cmp.Or(s.GetTenantTimeout(tenantName), s.IdleTimeout)
+	policy, isComplete := s.Retention.GetPolicy(sessionstore.IsDocument(key))
+	return isComplete && s.now.Sub(usedAt) >= policy.GetIdleTimeout(tenantName, writtenTimeout)
 }
 
 // isDue reports whether the listing leaves open that the session needs work.
 func (s *sweep) isDue(listed *chain) bool {
 	writtenAt := listed.getHead().ModTime
-	deadline, hasDeadline := s.previous.Deadlines[listed.key]
-	return writtenAt.After(s.previous.InspectedUntil) || s.now.Sub(writtenAt) >= s.getExpectedTimeout(listed.key) ||
-		hasDeadline && !s.now.Before(deadline) || s.hasOldPurge(listed)
+	usedAt, isRecorded := s.previous.LastUses[listed.key]
+	if !isRecorded {
+		usedAt = writtenAt
+	}
+	return writtenAt.After(s.previous.InspectedUntil) || s.hasTimedOut(listed.key, usedAt, 0) || s.needsResidencyCheck(listed) || s.hasOldPurge(listed)
+}
+
+// needsResidencyCheck reports whether the session may have lost a residency that no gateway has noticed.
+func (s *sweep) needsResidencyCheck(listed *chain) bool {
+	usedAt, isRecorded := s.previous.LastUses[listed.key]
+	return isRecorded && usedAt.IsZero() || s.checksResidencies && s.previous.StartedAt.Sub(listed.getHead().ModTime) < 2*s.ResidentTimeout
 }
 
 // hasOldPurge reports whether the chain starts with an emptied object, and its first other one is past GracePeriod.
@@ -155,28 +142,26 @@ func (s *sweep) hasOldPurge(listed *chain) bool {
 	return index > 0 && s.now.Sub(listed.objects[index].ModTime) >= GracePeriod
 }
 
-func (s *sweep) recordDeadline(key string, deadline time.Time) {
+// recordLastUse adds to Summary.LastUses. If that is full, the next sweep reads the session again.
+func (s *sweep) recordLastUse(listed *chain, usedAt time.Time) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	if len(s.next.Deadlines) < maxDeadlineCount {
-		s.next.Deadlines[key] = deadline
+	if _, exists := s.next.LastUses[listed.key]; exists || len(s.next.LastUses) < maxLastUseCount {
+		s.next.LastUses[listed.key] = usedAt
+	} else if before := listed.getHead().ModTime.Add(-time.Nanosecond); before.Before(s.next.InspectedUntil) {
+		s.next.InspectedUntil = before
 	}
 }
 
-func (s *sweep) inspectSession(ctx context.Context, listed *chain) (err error) {
+func (s *sweep) inspectSession(ctx context.Context, listed *chain) error {
 	ctx, cancel := context.WithTimeout(ctx, inspectionTimeout)
 	defer cancel()
-	defer func() {
-		if err != nil {
-			err = fmt.Errorf("session %s: %w", listed.key, err)
-		}
-	}()
 	store, writtenAt := sessionstore.Store{Bucket: s.Bucket, Concurrency: inspectionConcurrency}, listed.getHead().ModTime
 	session, err := store.LoadHead(ctx, listed.key)
-	head, expectedExpiry := &session.Head, writtenAt.Add(s.getExpectedTimeout(listed.key))
+	head := &session.Head
 	switch {
-	case errors.Is(err, sessionstore.ErrCorrupt) && !s.now.Before(expectedExpiry):
-		return s.ExpireSession(ctx, listed.key, true)
+	case errors.Is(err, sessionstore.ErrCorrupt) && s.hasTimedOut(listed.key, writtenAt, 0):
+		return s.CheckSession(ctx, listed.key, true)
 	case errors.Is(err, sessionstore.ErrCorrupt):
 		s.Logger.Error("stored session is damaged", tenant.DescribeKey(listed.key), "error", err)
 		return nil
@@ -184,14 +169,17 @@ func (s *sweep) inspectSession(ctx context.Context, listed *chain) (err error) {
 		return err
 	}
 	if session.Exists() {
-		tenantName, _ := tenant.SplitKey(listed.key)
-		expiry := session.UsedAt.Add(cmp.Or(s.GetTenantTimeout(tenantName), head.IdleTimeout))
-		if !s.now.Before(expiry) {
-			s.recordDeadline(listed.key, expiry) // It may still be resident, or the delete may fail.
-			return s.ExpireSession(ctx, listed.key, false)
+		hasTimedOut := s.hasTimedOut(listed.key, session.UsedAt, head.IdleTimeout)
+		if head.IdleFor > 2*s.ResidentTimeout || hasTimedOut && head.IdleFor > 0 {
+			s.recordLastUse(listed, session.UsedAt)
 		}
-		if expectedExpiry.Sub(expiry) > 2*s.ResidentTimeout {
-			s.recordDeadline(listed.key, expiry)
+		if hasTimedOut {
+			return s.CheckSession(ctx, listed.key, false)
+		}
+		if head.IsResidencyOpen() && s.needsResidencyCheck(listed) {
+			if err := s.CheckSession(ctx, listed.key, false); err != nil {
+				return err
+			}
 		}
 	}
 	return s.reclaimObjects(ctx, store, listed, head)
@@ -228,6 +216,8 @@ func (s *sweep) reclaimObjects(ctx context.Context, store sessionstore.Store, li
 
 // removeProbes removes what a member has left that was killed during its start.
 func (s *sweep) removeProbes(ctx context.Context) error {
+	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
+	defer cancel()
 	for object, err := range s.Bucket.List(ctx, objectstore.ProbePrefix) {
 		if err == nil && s.now.Sub(object.ModTime) >= GracePeriod {
 			err = s.Bucket.Delete(ctx, object.Key)

@@ -2,13 +2,16 @@ package storesweep
 
 import (
 	"context"
+	"errors"
 	"log/slog"
 	"slices"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
 
+	"github.com/caldera-inference/tandem/internal/member/retention"
 	"github.com/caldera-inference/tandem/internal/member/tenant"
 	"github.com/caldera-inference/tandem/internal/protocol/wire"
 	"github.com/caldera-inference/tandem/internal/store/objectstore"
@@ -21,9 +24,16 @@ const day, idleTimeout = 24 * time.Hour, 30 * 24 * time.Hour
 // fixture is a store on a virtual clock.
 type fixture struct {
 	*objectstore.Memory
-	t             *testing.T
-	now           time.Time
-	tenantTimeout time.Duration
+	t   *testing.T
+	now time.Time
+	// defaultTimeout and keyFile are the configuration of the next sweep.
+	defaultTimeout    time.Duration
+	keyFile           map[string]time.Duration
+	table             retention.Table
+	tracker           *retention.Tracker
+	checksResidencies bool
+	// refusedPrefix, unless it is empty, starts the keys whose reads fail.
+	refusedPrefix string
 	readCount     atomic.Int64
 
 	mutex   sync.Mutex
@@ -31,14 +41,21 @@ type fixture struct {
 }
 
 func newFixture(t *testing.T) *fixture {
-	f := &fixture{Memory: objectstore.NewMemory(), t: t, now: time.Unix(1e9, 0)}
+	f := &fixture{Memory: objectstore.NewMemory(), t: t, now: time.Unix(1e9, 0), defaultTimeout: idleTimeout, keyFile: map[string]time.Duration{"acme": 0}}
 	f.Now = func() time.Time { return f.now }
+	f.resetGateway()
 	return f
 }
+
+// resetGateway forgets all that is not in the store.
+func (f *fixture) resetGateway() { f.table, f.tracker = nil, retention.NewTracker(idleTimeout) }
 
 func (f *fixture) Get(ctx context.Context, key string) ([]byte, error) {
 	if key != summaryKey {
 		f.readCount.Add(1)
+	}
+	if f.refusedPrefix != "" && strings.HasPrefix(key, f.refusedPrefix) {
+		return nil, errors.New("access denied")
 	}
 	return f.Memory.Get(ctx, key)
 }
@@ -60,17 +77,19 @@ func (f *fixture) writeSnapshot(header sessionstore.Header) {
 func (f *fixture) sweepAfter(elapsed time.Duration) []string {
 	f.now, f.expired = f.now.Add(elapsed), nil
 	f.readCount.Store(0)
-	err := Sweep(f.t.Context(), Config{
-		Bucket: f, IdleTimeout: idleTimeout, ResidentTimeout: time.Hour, Logger: slog.New(slog.DiscardHandler),
-		GetTenantTimeout: func(string) time.Duration { return f.tenantTimeout },
-		ExpireSession: func(_ context.Context, key string, _ bool) error {
+	f.table = f.table.MergeKeyFile(f.keyFile, f.defaultTimeout, true, f.now)
+	f.tracker.SetMembers([]*wire.Member{{Kind: wire.KindNode, Store: "test", IdleTimeout: f.defaultTimeout}})
+	f.tracker.SetTable(0, f.table, f.keyFile)
+	_, err := Sweep(f.t.Context(), Config{
+		Bucket: f, Retention: f.tracker, ResidentTimeout: time.Hour, Logger: slog.New(slog.DiscardHandler),
+		CheckSession: func(_ context.Context, key string, _ bool) error {
 			f.mutex.Lock()
 			defer f.mutex.Unlock()
 			f.expired = append(f.expired, key)
 			return nil
 		},
-	}, f.now)
-	if err != nil {
+	}, f.now, f.checksResidencies)
+	if (err != nil) != (f.refusedPrefix != "") {
 		f.t.Fatal(err)
 	}
 	return slices.Sorted(slices.Values(f.expired))
@@ -110,9 +129,9 @@ func TestSweepCompletesPurgesAndKeepsFencesForTheGracePeriod(t *testing.T) {
 
 func TestSweepReadsOnlyWhatIsNewOrDue(t *testing.T) {
 	f := newFixture(t)
-	f.writeSnapshot(sessionstore.Header{Key: "/used", Sequence: 1})
-	f.writeSnapshot(sessionstore.Header{Key: "/rewritten", Sequence: 1, IdleFor: 20 * day})
-	if err := f.Put(t.Context(), sessionstore.FormatObjectKey("/damaged", 1), []byte("other bytes")); err != nil {
+	f.writeSnapshot(sessionstore.Header{Key: "acme/used", Sequence: 1})
+	f.writeSnapshot(sessionstore.Header{Key: "acme/rewritten", Sequence: 1, IdleFor: 20 * day})
+	if err := f.Put(t.Context(), sessionstore.FormatObjectKey("acme/damaged", 1), []byte("other bytes")); err != nil {
 		t.Fatal(err)
 	}
 	for range 3 {
@@ -121,14 +140,14 @@ func TestSweepReadsOnlyWhatIsNewOrDue(t *testing.T) {
 	if expired := f.sweepAfter(9 * day); len(expired) > 0 || f.readCount.Load() > 0 {
 		t.Errorf("the sweep has read %d objects and expired %q", f.readCount.Load(), expired)
 	}
-	if expired := f.sweepAfter(day); !slices.Equal(expired, []string{"/rewritten"}) {
+	if expired := f.sweepAfter(day); !slices.Equal(expired, []string{"acme/rewritten"}) {
 		t.Errorf("after 10 days, %q expire", expired)
 	}
-	f.tenantTimeout = 90 * day
+	f.keyFile["acme"] = 90 * day
 	if expired := f.sweepAfter(20 * day); len(expired) > 0 {
 		t.Errorf("with the tenant's longer timeout, %q expire", expired)
 	}
-	f.tenantTimeout = 0
+	f.keyFile["acme"] = 0
 	if expired := f.sweepAfter(0); len(expired) != 3 {
 		t.Errorf("after 30 days, %q expire", expired)
 	}

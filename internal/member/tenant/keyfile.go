@@ -1,7 +1,6 @@
 package tenant
 
 import (
-	"cmp"
 	"context"
 	"fmt"
 	"log/slog"
@@ -49,9 +48,12 @@ func LoadKeyFile(path string, logger *slog.Logger) (*KeyFile, error) {
 // FindTenant returns the tenant that apiKey belongs to.
 func (f *KeyFile) FindTenant(apiKey string) (Tenant, bool) { return f.keys.Load().FindTenant(apiKey) }
 
-// GetIdleTimeout returns the Tenant.IdleTimeout of the tenant with name, or 0 if that has no key.
-func (f *KeyFile) GetIdleTimeout(name string) time.Duration {
-	return cmp.Or(f.keys.Load().tenantsByName[name], &Tenant{}).IdleTimeout
+// GetKeys returns the current keys, which a reload replaces. It returns nil for a nil KeyFile.
+func (f *KeyFile) GetKeys() *Keys {
+	if f == nil {
+		return nil
+	}
+	return f.keys.Load()
 }
 
 // GetError returns the reason why the file is not applied in full, or "". It holds no key.

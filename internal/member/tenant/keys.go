@@ -120,6 +120,25 @@ func (k *Keys) inheritQuotas(previous *Keys) {
 	}
 }
 
+// GetIdleTimeout returns the Tenant.IdleTimeout of the tenant with name, or 0 if that has no key or k is nil.
+func (k *Keys) GetIdleTimeout(name string) time.Duration {
+	if k == nil || k.tenantsByName[name] == nil {
+		return 0
+	}
+	return k.tenantsByName[name].IdleTimeout
+}
+
+// GetIdleTimeouts returns the Tenant.IdleTimeout of each tenant that has a key. k may be nil.
+func (k *Keys) GetIdleTimeouts() map[string]time.Duration {
+	timeouts := map[string]time.Duration{}
+	if k != nil {
+		for name, tenant := range k.tenantsByName {
+			timeouts[name] = tenant.IdleTimeout
+		}
+	}
+	return timeouts
+}
+
 // FindTenant returns the tenant that apiKey belongs to.
 func (k *Keys) FindTenant(apiKey string) (Tenant, bool) {
 	keyDigest := sha256.Sum256([]byte(apiKey))
@@ -196,6 +215,9 @@ func parseOption(field string, tenant *Tenant) error {
 	name, text, _ := strings.Cut(strings.ToLower(field), "=")
 	if name == "tier" {
 		return parseTier(text, tenant)
+	}
+	if _, unchanged, _ := strings.Cut(field, "="); (name == "idle-timeout" || name == "idle_timeout") && strings.Contains(unchanged, "M") {
+		return errors.New("idle-timeout has the ambiguous unit M; write months in days, as in idle-timeout=180d, or minutes as m")
 	}
 	if name != "protection" {
 		return parseQuota(name, text, tenant)

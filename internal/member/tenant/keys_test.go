@@ -169,7 +169,7 @@ func TestParseKeysReadsRetentionAndStoredBytes(t *testing.T) {
 	if owner, _ := keys.FindTenant(key); err != nil || owner.IdleTimeout != 36*time.Hour || owner.StoredBytes != 2<<30 {
 		t.Errorf("tenant is %+v, and the error %v", owner, err)
 	}
-	for _, options := range []string{"idle-timeout=30", "idle-timeout=-1h", "idle-timeout=999999d", "idle-timeout=1h idle-timeout=2h", "stored-bytes=0"} {
+	for _, options := range []string{"idle-timeout=30", "idle-timeout=6M", "idle-timeout=-1h", "idle-timeout=999999d", "idle-timeout=1h idle-timeout=2h", "stored-bytes=0"} {
 		if _, err := ParseKeys([]byte(key + " acme " + options)); err == nil {
 			t.Errorf("%s was accepted", options)
 		}

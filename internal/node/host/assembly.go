@@ -4,6 +4,7 @@ import (
 	"math/rand/v2"
 
 	"github.com/caldera-inference/tandem/internal/member/placement"
+	"github.com/caldera-inference/tandem/internal/member/retention"
 	"github.com/caldera-inference/tandem/internal/node/admission"
 	"github.com/caldera-inference/tandem/internal/node/background"
 	"github.com/caldera-inference/tandem/internal/node/blockindex"
@@ -47,6 +48,7 @@ func New(config nodeconfig.Config, environment Environment) *Host {
 	n := &session.Services{
 		Settings: settings, Now: now, Stats: sessionstats.New(), Pacer: background.NewPacer(),
 		Random:    rand.New(rand.NewPCG(settings.Seed, uint64(self.ID))),
+		Retention: retention.NewNodeView(settings.IdleTimeout),
 		Recorder:  &telemetry.Recorder{Report: environment.Report},
 		Ledger:    admission.NewLedger(computeCapacity(settings, blocks, scheduler, placement.PeerSet{SurvivorShare: 1, MemoryShare: 1})),
 		Scheduler: scheduler,

@@ -67,6 +67,9 @@ func (h *Host) SetMembers(now clock.Monotonic, members []*wire.Member) {
 	if hasTurnedOn := n.Storage.SetMembers(members); hasTurnedOn {
 		h.sessions.RequestSweep()
 	}
+	if hasChanged := n.Retention.SetMembers(members); hasChanged {
+		h.sessions.RequestSweep()
+	}
 	// A shared block can end up on every survivor, and the members of its sessions divide those copies.
 	h.blocks.SetMaxRepeatCount(max(selected.NodeCount-2, 0) / (1 + n.Settings.BuddyCount))
 	n.Ledger.SetCapacity(computeCapacity(n.Settings, h.blocks, n.Scheduler, selected))

@@ -116,7 +116,7 @@ func (s *Session) applyVerdict(verdict proposer.Verdict) {
 // canWaitForMemory reports whether the session is stored, has not expired, and has no client. The
 // logs that fill the other nodes may expire first.
 func (s *Session) canWaitForMemory() bool {
-	return !s.hasClient() && s.log.HasStoredTurn() && s.node.Now.Monotonic.Sub(s.usedAt) < s.node.Settings.IdleTimeout
+	return !s.hasClient() && s.log.HasStoredTurn() && s.node.Now.Monotonic.Sub(s.usedAt) < s.getIdleTimeout()
 }
 
 // continueChange takes a directory result that did not move the record.

@@ -1,10 +1,10 @@
 package session
 
 import (
-	"cmp"
 	"slices"
 	"time"
 
+	"github.com/caldera-inference/tandem/internal/member/tenant"
 	"github.com/caldera-inference/tandem/internal/node/nodeconfig"
 	"github.com/caldera-inference/tandem/internal/node/session/claim"
 	"github.com/caldera-inference/tandem/internal/node/sessiontable"
@@ -24,6 +24,7 @@ func (o *owner) reconcileLifetime() clock.Monotonic {
 		o.reconcileClaim()
 		return clock.Never
 	}
+	s.idleTimeout = s.getIdleTimeout()
 	if now < s.readerDeadline && s.log.HasVisibleTurn() {
 		return s.readerDeadline
 	}
@@ -35,7 +36,7 @@ func (o *owner) reconcileLifetime() clock.Monotonic {
 		}
 		o.eraseTurn(turn) // Its gateway has failed to.
 	}
-	timeout, action := getIdleTimeout(settings, &s.log), wire.StoreDelete
+	timeout, action := s.idleTimeout, wire.StoreDelete
 	if o.writer.IsEnabled() && s.log.HasStoredTurn() {
 		if residentTimeout := o.getResidentTimeout(); residentTimeout < timeout {
 			timeout, action = residentTimeout, wire.StoreEvict
@@ -148,9 +149,17 @@ func (o *owner) observeReaders() claim.Presence {
 	}
 }
 
-func getIdleTimeout(settings *nodeconfig.Settings, log *sessionlog.Log) time.Duration {
+// hasOutdatedTimeout reports whether the idle timeout has changed since reconcileLifetime has applied it.
+func (s *Session) hasOutdatedTimeout() bool {
+	return s.log.HasStoredTurn() && !s.log.IsRunning() && s.idleTimeout != s.getIdleTimeout()
+}
+
+// getIdleTimeout returns the one that is configured now.
+func (s *Session) getIdleTimeout() time.Duration {
+	settings, log := s.node.Settings, &s.log
 	if log.HasStoredTurn() {
-		return cmp.Or(log.GetIdleTimeout(), settings.IdleTimeout)
+		tenantName, _ := tenant.SplitKey(s.key)
+		return s.node.Retention.GetIdleTimeout(tenantName, log.GetIdleTimeout())
 	}
 	var timeout time.Duration
 	if log.HasVisibleTurn() {

@@ -3,6 +3,7 @@ package session
 import (
 	"math/rand/v2"
 
+	"github.com/caldera-inference/tandem/internal/member/retention"
 	"github.com/caldera-inference/tandem/internal/node/admission"
 	"github.com/caldera-inference/tandem/internal/node/background"
 	"github.com/caldera-inference/tandem/internal/node/copier"
@@ -57,6 +58,7 @@ type Services struct {
 	Hints     *prefix.Publisher
 	Storage   *storage.Client
 	Waitlist  *waitlist.List
+	Retention retention.NodeView
 
 	// Each part of a session has access only to its own services.
 	Calls     *call.Services

@@ -75,6 +75,8 @@ type Session struct {
 	addedAt    clock.Monotonic
 	// usedAt is the last time at which a turn was running, a request renewed the session, or the node lost its role.
 	usedAt clock.Monotonic
+	// idleTimeout is the last one that the node has applied as the owner.
+	idleTimeout time.Duration
 	// readerDeadline is the time until which the turns are kept for a reader that was interrupted.
 	readerDeadline clock.Monotonic
 
@@ -256,7 +258,7 @@ func (s *Session) getRetryTime() clock.Monotonic {
 // must react to.
 func (s *Session) IsOutdated() bool {
 	n := s.node
-	if s.owner != nil && (n.Health.IsEvacuating() || s.owner.mover.IsWaitingForNode() || s.counts.SameRack > 0 || s.needsOpenEntry()) {
+	if s.owner != nil && (n.Health.IsEvacuating() || s.owner.mover.IsWaitingForNode() || s.counts.SameRack > 0 || s.needsOpenEntry() || s.hasOutdatedTimeout()) {
 		return true
 	}
 	return s.verifiedIn != n.Directory.GetRegistration() || n.Peers.HasChangedPeer(&s.watches)

@@ -95,7 +95,7 @@ func (o *owner) adoptSession() {
 	open := s.node.Storage.NewOpenEntry(s.uid, 0)
 	open.IsAdopted = true
 	if !s.log.IsRunning() {
-		open.State, open.IdleFor = o.runner.GetState(), s.node.Now.Monotonic.Sub(s.usedAt)
+		open.State = o.runner.GetState()
 	}
 	s.appendStoreEntry(open)
 	o.requestAppend()
@@ -124,7 +124,7 @@ func (o *owner) getEventLimit() uint64 {
 // closeLog appends the last entry of a session in the store. reconcileEnding then ends the residency.
 func (o *owner) closeLog(action wire.StoreAction) {
 	s := o.session
-	s.appendStoreEntry(&wire.StoreEntry{Action: action, IdleFor: s.node.Now.Monotonic.Sub(s.usedAt)})
+	s.appendStoreEntry(&wire.StoreEntry{Action: action, IdleFor: max(s.node.Now.Monotonic.Sub(s.usedAt), 1)}) // see Header.IsResidencyOpen
 	o.requestAppend()
 	s.QueueReconcile()
 }

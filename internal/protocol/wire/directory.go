@@ -94,6 +94,8 @@ type Member struct {
 	MinProtocol, MaxProtocol uint16
 	// Store identifies the member's object store, and is empty without one.
 	Store string `cbor:",omitempty"`
+	// IdleTimeout is the member's --idle-timeout, or 0 if the member does not tell it.
+	IdleTimeout time.Duration `cbor:",omitempty"`
 	// Cell is that of a node.
 	Cell CellID `cbor:",omitempty"`
 }

@@ -49,7 +49,8 @@ type Header struct {
 	IsLost bool `cbor:"7,keyasint,omitempty"`
 	// NeedsPurge marks a snapshot whose earlier objects may have deleted text.
 	NeedsPurge bool `cbor:"8,keyasint,omitempty"`
-	// The session expires after IdleTimeout, of which IdleFor had elapsed when the object was written.
+	// IdleTimeout is the one that the writer has applied; see retention.Policy. IdleFor is the time from the session's last
+	// use to the write.
 	IdleTimeout time.Duration `cbor:"9,keyasint,omitempty"`
 	IdleFor     time.Duration `cbor:"10,keyasint,omitempty"`
 	// Vocabulary is the result of wire.GetVocabulary for the session's tokens.
@@ -63,6 +64,10 @@ type Header struct {
 
 // IsSnapshot reports whether the object needs no earlier one.
 func (h *Header) IsSnapshot() bool { return h.Base == h.Sequence }
+
+// IsResidencyOpen reports whether a node has written the object, and has not ended its residency with it. Among a node's
+// objects only an eviction has an IdleFor, and the first object of a session that release 5be62f35 has adopted.
+func (h *Header) IsResidencyOpen() bool { return h.Writer != 0 && (h.IdleFor == 0 || h.Sequence == 1) }
 
 // Object is one element of a session's chain.
 type Object struct {

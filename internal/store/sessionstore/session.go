@@ -16,7 +16,7 @@ const MaxChainLength = 8
 type Session struct {
 	// Head is the header of the last object. Its Sequence is 0 if the key has none.
 	Head Header
-	// UsedAt is the start of the idle timeout, by the store's clock.
+	// UsedAt is the last use that the store has recorded, by its own clock.
 	UsedAt time.Time
 	// Log is empty unless the session exists.
 	Log sessionlog.Log
@@ -25,8 +25,11 @@ type Session struct {
 // Exists reports whether the key has objects, of which the last is no tombstone.
 func (s *Session) Exists() bool { return s.Head.Sequence != 0 && !s.Head.IsDeleted }
 
-// IsExpired reports whether Head.IdleTimeout has elapsed at now.
-func (s *Session) IsExpired(now time.Time) bool { return now.Sub(s.UsedAt) >= s.Head.IdleTimeout }
+// HasTimedOut reports whether the session has been unused for timeout at now. That is false while its residency is open,
+// because a node stores no time of use before it closes that. It is also false if the last object could not be read.
+func (s *Session) HasTimedOut(now time.Time, timeout time.Duration) bool {
+	return !s.UsedAt.IsZero() && !s.Head.IsResidencyOpen() && now.Sub(s.UsedAt) >= timeout
+}
 
 // ReadState returns the engine's state after a finished turn.
 func (s *Session) ReadState(turn *sessionlog.Turn) []byte {
@@ -45,6 +48,11 @@ func (s Store) MarkLost(ctx context.Context, session *Session, now time.Time) er
 	object := session.newNextObject(now)
 	object.IsLost, object.IsRunning = true, false
 	return s.extendSession(ctx, session, object)
+}
+
+// CloseResidency starts the idle timeout of an idle session whose residency was lost. It needs no Log.
+func (s Store) CloseResidency(ctx context.Context, session *Session, now time.Time) error {
+	return s.extendSession(ctx, session, session.newNextObject(now))
 }
 
 // Renew restarts the idle timeout.
@@ -99,6 +107,9 @@ func (s *Session) newNextObject(now time.Time) *Object {
 	next := s.Head
 	next.Sequence++
 	next.Writer, next.NeedsPurge, next.IdleFor = 0, false, max(now.Sub(s.UsedAt), 0)
+	if s.Head.IsResidencyOpen() {
+		next.IdleFor = 0
+	}
 	return &Object{Header: next}
 }
 

@@ -223,8 +223,8 @@ func TestFirstObjectConflictsWithSweptChain(t *testing.T) {
 	requireEqual(t, expected, owner.readAllObjects())
 	session := owner.loadSession()
 	requireEqual(t, describeVisible(&owner.log), describeVisible(&session.Log))
-	requireEqual(t, false, session.IsExpired(time.Now().Add(58*time.Minute)))
-	requireEqual(t, true, session.IsExpired(time.Now().Add(59*time.Minute)))
+	requireEqual(t, false, session.HasTimedOut(time.Now().Add(58*time.Minute), time.Hour))
+	requireEqual(t, true, session.HasTimedOut(time.Now().Add(59*time.Minute), time.Hour))
 }
 
 func TestLateFirstObjectLeavesItsChainIntact(t *testing.T) {

@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"cmp"
 	"context"
 	"time"
 
@@ -125,6 +126,14 @@ func (c *storeCall) CallStore(_ context.Context, call func(context.Context, sess
 	c.callStore(storage.WaitTimeout, func(ctx context.Context, store sessionstore.Store) { err = call(ctx, store) })
 	return err
 }
+
+// GetIdleTimeout implements storerouter.Environment.
+func (c *storeCall) GetIdleTimeout(*sessionstore.Header) (timeout time.Duration, isKnown bool) {
+	return cmp.Or(c.request.IdleTimeout, c.world.config.IdleTimeout), true
+}
+
+// ListPendingSessions implements storerouter.Environment.
+func (c *storeCall) ListPendingSessions(*sessionstore.Header) []string { return nil }
 
 // GetTime implements storerouter.Environment.
 func (c *storeCall) GetTime() time.Time { return c.world.getWallTime() }
