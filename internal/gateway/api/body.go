@@ -81,6 +81,12 @@ func (c *bodyCharge) limitBytes(size int64) {
 	}
 }
 
+// restoreBytes reverts limitBytes(0) for a charge that had size bytes.
+func (c *bodyCharge) restoreBytes(size int64) {
+	c.usedBytes, c.chargedBytes = size, max(size-unchargedBodySize, 0)
+	c.account.acquire(c.chargedBytes)
+}
+
 func (c *bodyCharge) release() {
 	c.account.release(c.chargedBytes)
 	*c = bodyCharge{account: c.account}

@@ -54,6 +54,7 @@ const (
 	OutcomeDisconnected Outcome = iota // the client left or stalled before the last event
 	OutcomeDone                        // the done event was encoded
 	OutcomeError                       // an error event was encoded
+	OutcomeOverLimit                   // that error is the tenant's own, whose streams hold too much output
 )
 
 // eventStream is a cellpool.Stream.
@@ -132,6 +133,14 @@ func (c *Call) fetchBacklog(isBulk bool, fetched <-chan struct{}) {
 	}
 }
 
+// pauseEvents leaves further events on the node until the consumer has read the queued ones.
+func (c *Call) pauseEvents() {
+	c.mutex.Lock()
+	c.paused = true // before Pause, which a pending fetchBacklog would otherwise undo
+	c.mutex.Unlock()
+	c.events.Pause()
+}
+
 func (c *Call) isPaused() bool {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
@@ -178,7 +187,7 @@ func (c *Call) Stream(writer http.ResponseWriter, request *Request, encoder Enco
 	_, sessionID := tenant.SplitKey(c.Reply.Key)
 	writer.Header().Set(SessionIDHeader, sessionID)
 	c.ReportProtection(writer.Header())
-	stream := c.service.config.Streams.NewStream(&streamSource{call: c, encoder: encoder, onEnd: onEnd})
+	stream := c.service.config.Streams.NewStream(c.newStreamSource(encoder, onEnd))
 	c.setStream(stream)
 	stream.Start(writer, request.Request)
 }
@@ -194,64 +203,4 @@ func (c *Call) setStream(stream *httpstream.Stream) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	c.stream = stream
-}
-
-// streamSource is the httpstream.Source of a Call.
-type streamSource struct {
-	call    *Call
-	encoder Encoder
-	onEnd   func(Outcome)
-	begun   bool
-	outcome Outcome
-	// entry is a field because a local variable would escape to the heap.
-	entry wire.Entry
-}
-
-func (s *streamSource) AppendOutput(buffer []byte) (output []byte, finished bool) {
-	if !s.begun {
-		s.begun = true
-		buffer = s.encoder.AppendBegin(buffer)
-	}
-	for len(buffer) < maxWriteSize {
-		id, err := s.call.readEvent(&s.entry)
-		if err != nil {
-			s.outcome = OutcomeError
-			return s.encoder.AppendError(buffer, err), true
-		}
-		if id == 0 {
-			return buffer, false
-		}
-		buffer = s.encoder.AppendEvent(buffer, id, &s.entry)
-		if s.entry.Kind == wire.EntryDone {
-			s.outcome = OutcomeDone
-			return buffer, true
-		}
-	}
-	s.call.stream.Notify()
-	return buffer, false
-}
-
-func (s *streamSource) AppendKeepAlive(buffer []byte) []byte {
-	if encoder, hasEvent := s.encoder.(KeepAliveEncoder); hasEvent {
-		return encoder.AppendKeepAlive(buffer)
-	}
-	return append(buffer, keepAliveComment...)
-}
-
-func (s *streamSource) HandleBlocked() {
-	call := s.call
-	call.mutex.Lock()
-	call.paused = true // before Pause, which a pending fetchBacklog would otherwise undo
-	call.mutex.Unlock()
-	call.events.Pause()
-}
-
-func (s *streamSource) HandleEnd() {
-	if s.outcome == OutcomeDisconnected {
-		s.call.Close()
-		s.call.service.config.Logger.Debug("client disconnected or stalled", tenant.DescribeKey(s.call.Reply.Key))
-	}
-	if s.onEnd != nil {
-		s.onEnd(s.outcome)
-	}
 }

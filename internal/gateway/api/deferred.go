@@ -30,7 +30,7 @@ func (s *Service) StartDeferredStream(writer http.ResponseWriter, request *Reque
 // AttachCall is Call.Stream on the deferred response.
 func (d *DeferredStream) AttachCall(call *Call, encoder Encoder, onEnd func(Outcome)) {
 	call.setStream(d.stream)
-	d.attachSource(&streamSource{call: call, encoder: encoder, onEnd: onEnd})
+	d.attachSource(call.newStreamSource(encoder, onEnd))
 }
 
 // Fail ends the response with errorEvent.

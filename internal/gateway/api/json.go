@@ -1,16 +1,20 @@
 package api
 
 import (
-	"encoding/json"
+	"io"
 	"net/http"
 	"strings"
 	"unicode/utf8"
+
+	"github.com/go-json-experiment/json"
+	jsonv1 "github.com/go-json-experiment/json/v1"
 )
 
-// WriteJSON sends value as the body of a 200 response.
+// WriteJSON sends value as the body of a 200 response, while it encodes it.
 func WriteJSON(writer http.ResponseWriter, value any) {
 	writer.Header().Set("Content-Type", "application/json")
-	_ = json.NewEncoder(writer).Encode(value) // Fails only if the client has disconnected.
+	_ = json.MarshalWrite(writer, value, jsonv1.DefaultOptionsV1()) // Fails only if the client has disconnected.
+	_, _ = io.WriteString(writer, "\n")
 }
 
 // AppendJSONString appends text as a JSON string without allocating. The result

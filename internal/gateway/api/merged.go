@@ -13,6 +13,8 @@ const mergedQueueLength = 256
 type MergedStream struct {
 	deferred *DeferredStream
 	source   *mergedSource
+	// ended is closed when the client has left.
+	ended <-chan struct{}
 }
 
 // StartMergedStream is StartDeferredStream for a stream that sends keepAlive during a silence. The handler must call Finish.
@@ -21,18 +23,21 @@ func (s *Service) StartMergedStream(writer http.ResponseWriter, request *Request
 	deferred, ctx := s.StartDeferredStream(writer, request)
 	source := &mergedSource{notify: deferred.stream.Notify, writes: make(chan []byte, mergedQueueLength), keepAlive: keepAlive, finished: make(chan struct{}), onEnd: onEnd}
 	go deferred.attachSource(source) // If the stream has already ended, this waits for Finish.
-	return &MergedStream{deferred, source}, ctx
+	return &MergedStream{deferred, source, ctx.Done()}, ctx
 }
 
-// Write sends a copy of events. It waits for a slow client, unless ctx has ended.
-func (m *MergedStream) Write(ctx context.Context, events []byte) {
+// Write sends a copy of events, which are those of call. It waits for a slow client, and drops nothing before that has left.
+func (m *MergedStream) Write(call *Call, events []byte) {
 	if len(events) == 0 {
 		return
+	}
+	if len(m.source.writes) == mergedQueueLength {
+		call.pauseEvents()
 	}
 	select {
 	case m.source.writes <- slices.Clone(events):
 		m.deferred.flush()
-	case <-ctx.Done():
+	case <-m.ended:
 	}
 }
 
@@ -55,18 +60,13 @@ type mergedSource struct {
 }
 
 func (s *mergedSource) AppendOutput(buffer []byte) (output []byte, finished bool) {
-	for len(buffer) < maxWriteSize {
-		select {
-		case events, isOpen := <-s.writes:
-			if !isOpen {
-				return append(buffer, s.last...), true
-			}
-			buffer = append(buffer, events...)
-		default:
-			return buffer, false
-		}
+	buffer, isClosed := appendQueuedWrites(buffer, s.writes)
+	if isClosed {
+		return append(buffer, s.last...), true
 	}
-	s.notify()
+	if len(buffer) >= maxWriteSize {
+		s.notify()
+	}
 	return buffer, false
 }
 

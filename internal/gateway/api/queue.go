@@ -42,9 +42,10 @@ func (c *Call) routeThroughQueue(ctx context.Context, operation wire.Request) *w
 	defer context.AfterFunc(ctx, cancel)()
 	attempts, endAttempts := c.service.config.Queue.LimitAttempts(ctx)
 	defer endAttempts()
+	bodySize := request.charge.usedBytes
 	reply, wait := c.service.config.Queue.Admit(waiting, queue.Turn{
 		Request: operation,
-		Size:    waitingRequestSize + request.charge.usedBytes + int64(operation.GetPayloadSize()),
+		Size:    waitingRequestSize + bodySize + int64(operation.GetPayloadSize()),
 		Send: func(attempt wire.Request) *wire.Reply {
 			reply := c.routeOperation(attempts, attempt)
 			if reply.Code != wire.CodeOK && errors.Is(context.Cause(attempts), queue.ErrTimeout) {
@@ -55,6 +56,9 @@ func (c *Call) routeThroughQueue(ctx context.Context, operation wire.Request) *w
 		// The queue's own limit applies instead, so that waiting requests leave their tenant's other ones their memory.
 		OnWait: func() { request.charge.limitBytes(0) },
 	})
+	if request.charge.usedBytes < bodySize {
+		request.charge.restoreBytes(bodySize) // A later choice or answer still needs the body.
+	}
 	if wait > 0 {
 		c.service.waits.durations.WithLabelValues(operation.Tier.String(), describeOutcome(reply)).Observe(wait.Seconds())
 	}

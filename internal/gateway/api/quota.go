@@ -65,9 +65,7 @@ func (c *Call) admitOperation(ctx context.Context, owner tenant.Tenant, operatio
 	turn.HasStream = reservation != nil
 	admission, err := c.service.config.Ledger.AdmitTurn(owner, turn)
 	if err == nil {
-		if reservation != nil {
-			reservation.Release()
-		}
+		reservation.Release()
 		c.admission = admission
 		operation.QuotaBytes = admission.GetAllowance()
 		return nil
@@ -88,15 +86,16 @@ func (c *Call) admitOnlyRepetition(ctx context.Context, operation *wire.Request,
 	return nil
 }
 
-// ReserveStream keeps the stream of the call's turn for the next turn of request, which the streams
-// quota therefore does not refuse. The caller must call release.
-func (c *Call) ReserveStream(request *Request) (release func()) {
+// ReserveStream keeps the stream of the call's turn for Request.UseReservation. It returns nil for a tenant without quotas.
+func (c *Call) ReserveStream() *tenant.Reservation {
 	if c.admission == nil {
-		return func() {}
+		return nil
 	}
-	request.reservation = c.admission.ReserveStream()
-	return request.reservation.Release
+	return c.admission.ReserveStream()
 }
+
+// UseReservation gives the next turn of r the stream of an earlier one that has ended, so that the streams quota does not refuse it.
+func (r *Request) UseReservation(reservation *tenant.Reservation) { r.reservation = reservation }
 
 // findRepeatedTurn returns the session that already has the turn that operation would start, or 0.
 // In that session the operation is a replay or a conflict, and needs no quota: a client at

@@ -33,6 +33,7 @@ type Request struct {
 	// arrivalTime is when the body was complete.
 	arrivalTime time.Time
 	charge      bodyCharge
+	output      outputCharge
 	slot        processorSlot
 	// storedSession is the last that the store has answered from.
 	storedSession atomic.Pointer[sessionstore.Session]
@@ -155,10 +156,11 @@ func (s *Service) serveRequest(writer http.ResponseWriter, httpRequest *http.Req
 	defer share.connections.release(1)
 	request := &Request{
 		Tenant: owner, client: httpRequest.Context(), ID: writer.Header().Get(RequestIDHeader), traceParent: httpRequest.Header.Get("Traceparent"),
-		charge: bodyCharge{account: &share.bodyMemory}, slot: processorSlot{share: share},
+		charge: bodyCharge{account: &share.bodyMemory}, output: outputCharge{account: &share.outputMemory}, slot: processorSlot{share: share},
 	}
 	request.Request = httpRequest.WithContext(context.WithValue(httpRequest.Context(), requestKey{}, request))
 	defer request.ReleaseContent()
+	defer request.output.release()
 	if request.ContentLength > int64(maxBodySize) {
 		writer.Header().Set("Connection", "close")
 		return newBodySizeError(maxBodySize)

@@ -18,7 +18,7 @@ import (
 const (
 	// bodyMemorySize limits the bodies of all requests in progress.
 	bodyMemorySize = 512 << 20
-	// One tenant alone can have half of the body memory and 7/8 of the connections.
+	// One tenant alone can have half of the body and output memory and 7/8 of the connections.
 	bodyMemoryRatio = 1
 	connectionRatio = 7
 	// maxTenantProcessors limits a tenant's CPU slots, which are otherwise a quarter of
@@ -63,6 +63,9 @@ func (a *poolAccount) tryAcquire(amount int64) bool {
 	return true
 }
 
+// acquire is tryAcquire for what the tenant holds already, even if that exceeds its share.
+func (a *poolAccount) acquire(amount int64) { a.release(-amount) }
+
 func (a *poolAccount) release(amount int64) {
 	a.pool.mutex.Lock()
 	defer a.pool.mutex.Unlock()
@@ -72,8 +75,8 @@ func (a *poolAccount) release(amount int64) {
 
 // shareTable holds the share of each tenant. It is safe for concurrent use.
 type shareTable struct {
-	bodyMemory, connections sharedPool
-	processorSlots          chan struct{}
+	bodyMemory, outputMemory, connections sharedPool
+	processorSlots                        chan struct{}
 
 	mutex  sync.Mutex
 	shares map[string]*share
@@ -82,7 +85,7 @@ type shareTable struct {
 // share is one tenant's access to the gateway's resources. Its channels are
 // first-in, first-out semaphores.
 type share struct {
-	bodyMemory, connections poolAccount
+	bodyMemory, outputMemory, connections poolAccount
 	// A request takes one of tenantSlots and then one of gatewaySlots, so the
 	// gateway's queue alternates between tenants.
 	tenantSlots, gatewaySlots chan struct{}
@@ -100,6 +103,7 @@ func newShareTable() *shareTable {
 	_ = syscall.Getrlimit(syscall.RLIMIT_NOFILE, &descriptors) // It fails only for invalid arguments.
 	return &shareTable{
 		bodyMemory:     sharedPool{ratio: bodyMemoryRatio, free: bodyMemorySize},
+		outputMemory:   sharedPool{ratio: bodyMemoryRatio, free: getOutputMemorySize()},
 		connections:    sharedPool{ratio: connectionRatio, free: int64(min(descriptors.Cur, math.MaxInt32))},
 		processorSlots: make(chan struct{}, 2*min(max(runtime.GOMAXPROCS(0)/4, 1), maxTenantProcessors)),
 		shares:         map[string]*share{},
@@ -112,6 +116,7 @@ func (t *shareTable) getShare(tenantName string) *share {
 	if t.shares[tenantName] == nil {
 		t.shares[tenantName] = &share{
 			bodyMemory:     poolAccount{pool: &t.bodyMemory},
+			outputMemory:   poolAccount{pool: &t.outputMemory},
 			connections:    poolAccount{pool: &t.connections},
 			tenantSlots:    make(chan struct{}, cap(t.processorSlots)/2),
 			gatewaySlots:   t.processorSlots,

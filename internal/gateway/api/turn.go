@@ -128,6 +128,9 @@ func (s *Service) pollTurn(ctx context.Context, turn *observedTurn) {
 	}
 }
 
+// HasJustStalled is httpstream.Server.HasJustStalled.
+func (s *Service) HasJustStalled() bool { return s.config.Streams.HasJustStalled() }
+
 // CallUntilAnswered repeats Call after each retryable error, until AbortOpenCalls.
 func (s *Service) CallUntilAnswered(owner tenant.Tenant, operation wire.Request) {
 	repeatWhileRetryable(s.serving, func() *Error {

@@ -80,7 +80,7 @@ func NewSummaryOutput(text string, done wire.Done) *Output {
 
 // ServeCompactingTurn answers with two turns: a summary of items, and format.StartAnswer.
 func (c Conversation) ServeCompactingTurn(writer http.ResponseWriter, items []Item, format CompactingFormat) *api.Error {
-	// The options of the answer must be refused before the summary is billed.
+	// The options of the answer must be refused before the summary is generated.
 	plan, err := c.Options.Validate(items, c.Service.GetModel(c.Options.Model))
 	if err != nil {
 		return err
@@ -97,15 +97,23 @@ func (c Conversation) ServeCompactingTurn(writer http.ResponseWriter, items []It
 	} else {
 		writer.Header().Set(api.SessionIDHeader, summaryTurn.ID.SessionID)
 		summaryTurn.Call.ReportTier(writer.Header())
-		defer summaryTurn.Call.ReserveStream(c.Request)()
+		reservation := summaryTurn.Call.ReserveStream()
+		defer reservation.Release()
+		c.Request.UseReservation(reservation)
+	}
+	// The client has the summary only together with the answer, or with the start of its stream.
+	endSummary := func(client context.Context, err *api.Error) {
+		if summaryTurn != nil {
+			_ = summaryTurn.EndRequest(client, err) // Only a stored turn can add an error.
+		}
 	}
 	startAnswer := func(ctx context.Context) (*Turn, *api.Error) {
 		if summary == nil {
 			output, err := summaryTurn.CollectOutput(ctx, nil)
-			summaryTurn.EndRequest(ctx.Err() != nil)
 			if err != nil {
 				return nil, err.MakeRetryable()
 			}
+			summaryTurn.releaseContext()
 			summary = &output
 		}
 		turn, answerPlan, err := format.StartAnswer(http.Header{}, summary) // The response's header may have been sent.
@@ -115,20 +123,23 @@ func (c Conversation) ServeCompactingTurn(writer http.ResponseWriter, items []It
 	plan.ReportIgnored(writer.Header())
 	if c.Options.IsStreamed {
 		stream, ctx := c.Service.StartDeferredStream(writer, c.Request)
-		if turn, err := startAnswer(ctx); err != nil {
+		turn, err := startAnswer(ctx)
+		if endSummary(ctx, err); err != nil {
 			stream.Fail(format.AppendErrorEvent(nil, err))
 		} else {
 			stream.AttachCall(turn.Call, format.NewEncoder(turn, plan), turn.EndStream)
 		}
 		return nil
 	}
-	return WriteWhenReady(writer, format.AppendErrorBody, func() (any, *api.Error) {
-		turn, err := startAnswer(c.Request.Context())
-		if err != nil {
-			return nil, err
+	return WriteWhenReady(writer, format.AppendErrorBody, func() (result any, err *api.Error) {
+		client := c.Request.Context()
+		turn, err := startAnswer(client)
+		if err == nil {
+			result, err = collectResult(client, turn, plan, format)
+			err = turn.EndRequest(client, err)
 		}
-		defer func() { turn.EndRequest(c.Request.Context().Err() != nil) }()
-		return collectResult(c.Request.Context(), turn, plan, format)
+		endSummary(client, err)
+		return result, err
 	})
 }
 

@@ -10,11 +10,18 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/caldera-inference/tandem/internal/gateway/api"
+	"github.com/caldera-inference/tandem/internal/member/tenant"
 	"github.com/caldera-inference/tandem/internal/protocol/wire"
 )
 
 // choiceKeyFormat derives the key of a request's later choice. No header can contain it.
 const choiceKeyFormat = "%s\nchoice %d"
+
+// In a result, a token and each of its alternatives take a unit of about 16 bytes, and a token with log probabilities logprobUnits.
+const (
+	logprobUnits   = 6
+	maxResultUnits = 28_000_000
+)
 
 // ChoiceEncoder is the encoder of one of several choices. It does not end the stream at the done event.
 type ChoiceEncoder interface {
@@ -46,7 +53,7 @@ type choiceSet struct {
 	format    ChoiceFormat
 	// turns has those that have started.
 	turns []*Turn
-	// cleanups are the calls of Turn.EndRequest, for which the response does not wait.
+	// cleanups erase the turns that have ended.
 	cleanups sync.WaitGroup
 }
 
@@ -54,6 +61,9 @@ type choiceSet struct {
 func ServeChoices(service *api.Service, writer http.ResponseWriter, request *api.Request, operation wire.Request, plan *Plan, format ChoiceFormat) *api.Error {
 	if plan.ChoiceCount <= 1 {
 		return ServeEphemeralTurn(service, writer, request, operation, plan, format)
+	}
+	if err := plan.checkResultSize(service.GetModel(plan.Model)); err != nil {
+		return err
 	}
 	operation.Lifetime = wire.LifetimeEphemeral
 	operation.AttachImages() // Otherwise each choice would copy the files.
@@ -67,8 +77,20 @@ func ServeChoices(service *api.Service, writer http.ResponseWriter, request *api
 		s.streamChoices(writer)
 		return nil
 	}
-	defer s.cleanups.Wait()
 	return WriteWhenReady(writer, format.AppendErrorBody, s.collectChoices)
+}
+
+// checkResultSize refuses choices that could exceed api.MaxOutputSize with tokens of an ordinary length.
+func (p *Plan) checkResultSize(model api.Model) *api.Error {
+	unitsPerToken, factor := uint64(1), ""
+	if alternativeCount := p.Parameters.Logprobs; alternativeCount != nil {
+		unitsPerToken, factor = logprobUnits+uint64(*alternativeCount), fmt.Sprintf(" * (top_logprobs + %d)", logprobUnits)
+	}
+	unitCount := uint64(p.ChoiceCount) * min(p.MaxTokens, uint64(model.MaxContextTokens)) * unitsPerToken
+	if p.IsStreamed || unitCount <= maxResultUnits {
+		return nil
+	}
+	return api.NewFieldError("n", "* max_tokens%s must be at most %d unless stream is true, got %d", factor, maxResultUnits, unitCount)
 }
 
 // openNextTurn gives the choice with index i the seed of the first plus i, as vLLM does.
@@ -96,15 +118,22 @@ type choiceReader func(ctx context.Context) *api.Error
 func (s *choiceSet) runChoices(client context.Context, newReader func() choiceReader) *api.Error {
 	group, ctx := errgroup.WithContext(client)
 	s.request.SetClient(ctx)
-	ended := make(chan struct{}, s.plan.ChoiceCount)
+	// ended has the stream of each choice that has ended, which the tenant's other requests must not take.
+	ended := make(chan *tenant.Reservation, s.plan.ChoiceCount)
+	var reservations []*tenant.Reservation
 	startReader := func() {
 		turn, read := s.turns[len(s.turns)-1], newReader()
+		reservation := turn.Call.ReserveStream()
+		reservations = append(reservations, reservation)
 		group.Go(func() error {
 			err := read(ctx)
-			turn.hasFailed = err != nil && client.Err() == nil
+			cause := err
+			if firstError, isInterrupted := errors.AsType[*api.Error](context.Cause(ctx)); isInterrupted && err != nil {
+				cause = firstError
+			}
 			s.cleanups.Go(func() {
-				turn.EndRequest(client.Err() != nil)
-				ended <- struct{}{}
+				s.endChoice(client, turn, cause)
+				ended <- reservation
 			})
 			if err != nil {
 				return err
@@ -113,7 +142,12 @@ func (s *choiceSet) runChoices(client context.Context, newReader func() choiceRe
 		})
 	}
 	group.Go(func() error {
-		defer s.request.ReleaseContent()
+		defer func() {
+			s.request.ReleaseContent()
+			for _, reservation := range reservations {
+				reservation.Release()
+			}
+		}()
 		err := s.turns[0].Call.ReadUntil(ctx, func(uint64, *wire.Entry) bool { return true })
 		startReader() // It gets the same event or error again.
 		if err != nil {
@@ -123,11 +157,13 @@ func (s *choiceSet) runChoices(client context.Context, newReader func() choiceRe
 			if ctx.Err() != nil {
 				return ErrCancelled
 			}
-			switch err := s.openNextTurn(); {
+			err := s.openNextTurn()
+			s.request.UseReservation(nil)
+			switch {
 			case err == nil:
 				startReader()
 			case (err.Code == wire.CodeNoCapacity || err.Code == wire.CodeQuotaExceeded) && endedCount < len(s.turns):
-				<-ended // The end of an earlier choice frees what this one needs.
+				s.request.UseReservation(<-ended) // The end of an earlier choice frees what this one needs.
 				endedCount++
 			default:
 				return err
@@ -139,9 +175,18 @@ func (s *choiceSet) runChoices(client context.Context, newReader func() choiceRe
 	return err
 }
 
+// endChoice follows the reader of turn. cause, if it is not nil, is the first error of the request.
+func (s *choiceSet) endChoice(client context.Context, turn *Turn, cause *api.Error) {
+	if cause == nil && !s.plan.IsStreamed {
+		turn.releaseContext()
+	} else {
+		turn.endTurn(classifyEnding(s.service, client.Err() != nil, cause, s.plan.IsStreamed))
+	}
+}
+
 func (s *choiceSet) collectChoices() (any, *api.Error) {
-	outputs := make([]Output, s.plan.ChoiceCount)
-	err := s.runChoices(s.request.Context(), func() choiceReader {
+	client, outputs := s.request.Context(), make([]Output, s.plan.ChoiceCount)
+	err := s.runChoices(client, func() choiceReader {
 		turn, output := s.turns[len(s.turns)-1], &outputs[len(s.turns)-1]
 		return func(ctx context.Context) (err *api.Error) {
 			if *output, err = turn.CollectOutput(ctx, s.plan.Stop); err == nil && output.Reason == wire.FinishCancelled {
@@ -150,7 +195,14 @@ func (s *choiceSet) collectChoices() (any, *api.Error) {
 			return err
 		}
 	})
-	if err != nil {
+	s.cleanups.Wait()
+	outcome := classifyEnding(s.service, client.Err() != nil, err, false)
+	for _, turn := range s.turns {
+		if turn.stopRenewals != nil {
+			s.cleanups.Go(func() { turn.endTurn(outcome) })
+		}
+	}
+	if s.cleanups.Wait(); err != nil {
 		return nil, err
 	}
 	return s.format.NewChoicesResult(s.turns, s.plan, outputs), nil
@@ -164,10 +216,10 @@ func (s *choiceSet) streamChoices(writer http.ResponseWriter) {
 		call, summary, encoder := s.turns[len(s.turns)-1].Call, &summaries[len(s.turns)-1], s.format.NewChoiceEncoder(s.turns, s.plan)
 		return func(ctx context.Context) *api.Error {
 			buffer := encoder.AppendBegin(nil)
-			stream.Write(ctx, buffer)
+			stream.Write(call, buffer)
 			err := call.Collect(ctx, func(id uint64, entry *wire.Entry) {
 				if buffer = encoder.AppendEvent(buffer[:0], id, entry); encoder.GetSummary().Reason != wire.FinishCancelled {
-					stream.Write(ctx, buffer)
+					stream.Write(call, buffer)
 				}
 			})
 			if *summary = encoder.GetSummary(); summary.Reason == wire.FinishCancelled {

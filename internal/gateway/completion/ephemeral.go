@@ -48,9 +48,9 @@ func SendEphemeralTurn(writer http.ResponseWriter, request *api.Request, turn *T
 		turn.Call.Stream(writer, request, format.NewEncoder(turn, plan), turn.EndStream)
 		return nil
 	}
-	defer func() { turn.EndRequest(request.Context().Err() != nil) }()
 	return WriteWhenReady(writer, format.AppendErrorBody, func() (any, *api.Error) {
-		return collectResult(request.Context(), turn, plan, format)
+		result, err := collectResult(request.Context(), turn, plan, format)
+		return result, turn.EndRequest(request.Context(), err)
 	})
 }
 

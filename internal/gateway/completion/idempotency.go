@@ -82,7 +82,7 @@ func DiscardAbandonedTurn(service *api.Service, owner tenant.Tenant, reply *wire
 
 // openUnstreamedTurn is openTurn for a turn whose client gets only its whole output.
 func openUnstreamedTurn(service *api.Service, request *api.Request, operation wire.Request, idempotencyKey string) (*Turn, *api.Error) {
-	operation.WithholdsTokens = idempotencyKey != ""
+	operation.WithholdsTokens, operation.DefersBill = idempotencyKey != "", idempotencyKey == ""
 	turn, err := openTurn(service, request, operation, idempotencyKey)
 	if err != nil || !turn.Call.Reply.Turn.IsUnread {
 		return turn, err

@@ -2,7 +2,6 @@ package completion
 
 import (
 	"context"
-	"slices"
 
 	"github.com/caldera-inference/tandem/internal/gateway/api"
 	"github.com/caldera-inference/tandem/internal/protocol/wire"
@@ -38,28 +37,48 @@ type Output struct {
 	Logprobs []wire.Logprobs
 }
 
-// CollectOutput consumes call, which must deliver a turn from its first event.
+// MeasureLogprobs returns the memory of a token's log probabilities, with their entries in two lists.
+func MeasureLogprobs(logprobs wire.Logprobs) int {
+	const entrySize = 28 // A list has some unused capacity.
+	return cap(logprobs) + 2*entrySize
+}
+
+// CollectOutput consumes call, which must deliver a turn from its first event. The result replaces the outputs
+// that the request of ctx has been charged for, so a request may read many, and must keep only the last.
 func CollectOutput(ctx context.Context, call *api.Call, stop []string) (Output, *api.Error) {
+	api.ReleaseOutput(ctx)
 	splitter := NewSplitter(stop)
 	return splitter.collectOutput(ctx, call)
 }
 
 func (s *Splitter) collectOutput(ctx context.Context, call *api.Call) (Output, *api.Error) {
 	var output Output
-	err := call.Collect(ctx, func(_ uint64, entry *wire.Entry) {
+	var refusal *api.Error
+	unchargedSize := 0
+	err := call.ReadUntil(ctx, func(_ uint64, entry *wire.Entry) bool {
 		for _, fragment := range s.SplitEvent(entry) {
 			output.Parts = AppendFragment(output.Parts, fragment)
+			unchargedSize += 2 * len(fragment.Text) // The result has a copy.
 		}
-		if entry.Kind == wire.EntryToken {
-			output.Tokens = append(output.Tokens, entry.Token)
-			if len(entry.Logprobs) > 0 {
-				output.Logprobs = append(output.Logprobs, slices.Clone(entry.Logprobs))
-			}
-			return
+		if entry.Kind == wire.EntryDone {
+			output.Summary = s.Summary
+			output.State = append([]byte(nil), entry.Done.State...)
+			return true
 		}
-		output.Summary = s.Summary
-		output.State = append([]byte(nil), entry.Done.State...)
+		output.Tokens = append(output.Tokens, entry.Token)
+		if len(entry.Logprobs) > 0 {
+			output.Logprobs = append(output.Logprobs, s.lastLogprobs)
+			unchargedSize += MeasureLogprobs(s.lastLogprobs)
+		}
+		if unchargedSize += wire.TokenSize; unchargedSize >= api.OutputChargeStep {
+			refusal, unchargedSize = api.ChargeOutput(ctx, unchargedSize), 0
+		}
+		return refusal != nil
 	})
+	if refusal != nil {
+		call.Close()
+		return Output{}, refusal
+	}
 	return output, err
 }
 

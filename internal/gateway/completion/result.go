@@ -14,6 +14,8 @@ import (
 // Node's fetch, and long enough for most failures to get an error status.
 const paddingInterval = 20 * time.Second
 
+const maxBufferedSize = 256 << 10
+
 // WriteWhenReady sends the result of produce as JSON, or returns its error.
 //
 // If produce is slow, the status 200 and leading spaces keep proxies and clients
@@ -21,12 +23,15 @@ const paddingInterval = 20 * time.Second
 // JSON as a result. It is therefore sent without its last brace, in a body that is
 // not terminated.
 func WriteWhenReady(writer http.ResponseWriter, errorFormat api.ErrorFormat, produce func() (any, *api.Error)) *api.Error {
-	var result any
+	var result, failure any
 	produced := make(chan *api.Error)
 	go func() {
 		var err *api.Error
+		defer func() {
+			failure = recover()
+			produced <- err
+		}()
 		result, err = produce()
-		produced <- err
 	}()
 	header := writer.Header()
 	header.Set("Content-Type", "application/json")
@@ -36,11 +41,11 @@ func WriteWhenReady(writer http.ResponseWriter, errorFormat api.ErrorFormat, pro
 			header.Set("X-Accel-Buffering", "no")
 			writeAndFlush(writer, []byte(" "))
 		case err := <-produced:
+			if failure != nil {
+				panic(failure) // net/http ends only this request.
+			}
 			if err == nil {
-				body := append(jsonbody.Append(nil, result), '\n')
-				// With the length, the client does not wait for the handler's cleanup.
-				header.Set("Content-Length", strconv.Itoa(len(body)))
-				writeAndFlush(writer, body)
+				writeResult(writer, result)
 			} else if isPadded {
 				body := errorFormat(err, nil)
 				writeAndFlush(writer, body[:len(body)-1])
@@ -49,6 +54,32 @@ func WriteWhenReady(writer http.ResponseWriter, errorFormat api.ErrorFormat, pro
 			return err
 		}
 	}
+}
+
+// writeResult sends a large result while it encodes it, and a small one with its length.
+func writeResult(writer http.ResponseWriter, result any) {
+	body := &resultWriter{writer: writer}
+	jsonbody.Write(body, result)
+	body.buffer = append(body.buffer, '\n')
+	if !body.hasStarted {
+		writer.Header().Set("Content-Length", strconv.Itoa(len(body.buffer)))
+	}
+	writeAndFlush(writer, body.buffer)
+}
+
+// resultWriter buffers up to maxBufferedSize bytes.
+type resultWriter struct {
+	writer     http.ResponseWriter
+	buffer     []byte
+	hasStarted bool
+}
+
+func (w *resultWriter) Write(data []byte) (size int, err error) {
+	if w.buffer = append(w.buffer, data...); len(w.buffer) > maxBufferedSize {
+		_, err = w.writer.Write(w.buffer)
+		w.buffer, w.hasStarted = w.buffer[:0], true
+	}
+	return len(data), err
 }
 
 // writeAndFlush ignores errors: a disconnect also ends the request's context.

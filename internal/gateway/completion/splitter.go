@@ -41,6 +41,8 @@ type Splitter struct {
 	arguments argumentsScanner
 	// logprobs are those of the next fragment of KindText.
 	logprobs []wire.Logprobs
+	// lastLogprobs is a copy of those of the last token.
+	lastLogprobs wire.Logprobs
 }
 
 // NewSplitter returns the Splitter of a turn with the stop strings stop.
@@ -70,8 +72,9 @@ func (s *Splitter) SplitEvent(entry *wire.Entry) []Fragment {
 		s.ReasoningTokens++
 		s.logprobs = nil
 	}
+	s.lastLogprobs = slices.Clone(entry.Logprobs)
 	if len(entry.Logprobs) > 0 && (len(entry.Text) > 0 || len(entry.Deltas) == 0) {
-		s.logprobs = append(s.logprobs, slices.Clone(entry.Logprobs))
+		s.logprobs = append(s.logprobs, s.lastLogprobs)
 	}
 	s.addText(KindText, s.filter.releaseText(entry.Text))
 	for _, delta := range entry.Deltas {

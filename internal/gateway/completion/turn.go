@@ -62,10 +62,12 @@ type Turn struct {
 	minTokens int
 	// hasKey reports that the request had an idempotency key, so that it may be repeated.
 	hasKey bool
-	// hasFailed reports that the request has got an error while its client was waiting.
-	hasFailed bool
-	// isUnreachable reports that CollectOutput has failed for lack of an owner or of an engine.
+	// isDeferred reports that the turn has wire.Request.DefersBill, and has not been settled.
+	isDeferred bool
+	// isUnreachable reports that a call has failed for lack of an owner or of an engine.
 	isUnreachable bool
+	// stopRenewals is set by releaseContext.
+	stopRenewals context.CancelFunc
 }
 
 // CollectOutput returns the whole output, for a request that is not streamed.
@@ -77,50 +79,8 @@ func (t *Turn) CollectOutput(ctx context.Context, stop []string) (Output, *api.E
 		// The retry discards the turn, and starts a new one.
 		err = api.NewError(wire.CodeSessionUnavailable, "the turn was cancelled while its node could not reach the gateway")
 	}
-	t.hasFailed = err != nil && ctx.Err() == nil
-	t.isUnreachable = t.hasFailed && (err.Code == wire.CodeSessionUnavailable || err.Code == wire.CodeStoreUnavailable || err.Code == wire.CodeRestoreFailed)
+	t.isUnreachable = err != nil && ctx.Err() == nil && (err.Code == wire.CodeSessionUnavailable || err.Code == wire.CodeStoreUnavailable || err.Code == wire.CodeRestoreFailed)
 	return output, err
-}
-
-// EndRequest cancels or erases a turn that must not outlive its request. If that fails, the
-// owner does the same after a timeout.
-func (t *Turn) EndRequest(isDisconnected bool) {
-	var operation wire.Request
-	switch {
-	case t.lifetime == wire.LifetimeEphemeral:
-		operation = t.ID.NewOperation(wire.OperationErase)
-	case t.lifetime == wire.LifetimeDefault && !t.hasKey && (isDisconnected || t.hasFailed):
-		operation = t.ID.NewOperation(wire.OperationCancel)
-		operation.IsDisconnect = !t.hasFailed
-	default:
-		return
-	}
-	if t.hasFailed { // What is not billed must not stay readable.
-		operation.Operation, operation.FollowsFault = wire.OperationErase, true
-	}
-	operation.BoundUID, operation.Lifetime = t.Call.Reply.Record.UID, t.lifetime
-	if !t.isUnreachable {
-		_, _ = t.service.Call(context.Background(), t.ID.Owner, operation)
-		return
-	}
-	// The owner may never get the operation. The client must not wait for it again.
-	go t.service.CallUntilAnswered(t.ID.Owner, operation)
-}
-
-// Discard ends a turn whose client gets an error instead. One with an idempotency key stays for its retry.
-func (t *Turn) Discard() {
-	t.Call.Close()
-	t.hasFailed = true
-	if t.lifetime == wire.LifetimeBackground {
-		t.lifetime = wire.LifetimeDefault // No client knows its ID.
-	}
-	t.EndRequest(false)
-}
-
-// EndStream is EndRequest for a streamed turn.
-func (t *Turn) EndStream(outcome api.Outcome) {
-	t.hasFailed = outcome == api.OutcomeError && t.lifetime == wire.LifetimeEphemeral // Any other can be resumed.
-	t.EndRequest(outcome == api.OutcomeDisconnected)
 }
 
 // CallIDs derives the IDs of a turn's tool calls. They enter the next turn's prompt,
@@ -194,11 +154,12 @@ func openTurn(service *api.Service, request *api.Request, operation wire.Request
 		CallIDs: CallIDs{InputHash: inputHash, Seed: call.Reply.Turn.Seed},
 
 		CreatedAt: cmp.Or(call.Reply.Turn.Trace.ArrivalTime, request.GetArrivalTime().Unix()),
-		service:   service, lifetime: operation.Lifetime, minTokens: operation.MinTokens, hasKey: idempotencyKey != "",
+		service:   service, lifetime: operation.Lifetime, minTokens: operation.MinTokens, hasKey: idempotencyKey != "", isDeferred: operation.DefersBill,
 	}
 	if operation.NeedsTokens && len(call.Reply.Tokens) != call.Reply.Turn.InputTokens*wire.TokenSize {
-		turn.Discard()
-		return nil, api.NewError(wire.CodeSessionUnavailable, "return_token_ids has failed: the turn's node has not returned the tokens of its input")
+		err = api.NewError(wire.CodeSessionUnavailable, "return_token_ids has failed: the turn's node has not returned the tokens of its input")
+		turn.Discard(err)
+		return nil, err
 	}
 	return turn, nil
 }

@@ -31,6 +31,8 @@ const (
 	keepAliveInterval = 5 * time.Second
 	// tickInterval is the resolution of keepAliveInterval.
 	tickInterval = 250 * time.Millisecond
+	// minStall is the shortest pause of the process after which a client may have timed out.
+	minStall = time.Second
 )
 
 // Config holds a Server's settings.
@@ -51,6 +53,8 @@ type Server struct {
 	writers    *writerPool
 	// activeCount counts the streams whose Source.HandleEnd has not returned.
 	activeCount atomic.Int64
+	// tickTime is that of the last tick, and stallEnd that of the last one that followed a stall. Both may be nil.
+	tickTime, stallEnd atomic.Pointer[time.Time]
 
 	mutex sync.Mutex
 	// streams holds the streams that own a connection, and is nil after Shutdown.
@@ -95,6 +99,26 @@ func (s *Server) Flush() { s.writers.wakeWriters() }
 
 // CountStreams returns the number of streams that have not ended.
 func (s *Server) CountStreams() int { return int(s.activeCount.Load()) }
+
+// HasJustStalled reports whether a disconnect that is detected now may have happened while the process did not run.
+// Within keepAliveInterval, each connection has been written or watched.
+func (s *Server) HasJustStalled() bool {
+	isLate, stallEnd := s.isTickLate(), s.stallEnd.Load()
+	return isLate || (stallEnd != nil && time.Since(*stallEnd) < keepAliveInterval)
+}
+
+func (s *Server) isTickLate() bool {
+	tickTime := s.tickTime.Load()
+	return tickTime != nil && time.Since(*tickTime) >= tickInterval+minStall
+}
+
+func (s *Server) recordTick() {
+	now := time.Now()
+	if s.isTickLate() {
+		s.stallEnd.Store(&now)
+	}
+	s.tickTime.Store(&now)
+}
 
 // Shutdown stops accepting requests, waits for handlers and streams until ctx
 // ends, and closes every connection. It must be called once.
@@ -151,9 +175,11 @@ func (s *Server) countSilence() {
 	for {
 		select {
 		case <-s.listener.closed:
+			s.tickTime.Store(nil)
 			return
 		case <-ticker.C:
 		}
+		s.recordTick()
 		s.mutex.Lock()
 		for stream := range s.streams {
 			if needsWriter := stream.countTick(); needsWriter {

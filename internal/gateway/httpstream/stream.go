@@ -14,7 +14,7 @@ const lastChunk = "0\r\n\r\n"
 
 // Source produces the body of a Stream. Its methods are called one at a time.
 type Source interface {
-	// AppendOutput appends whole events, if it has any, and reports whether the
+	// AppendOutput appends whole events, if it has any, or a part of a large one, and reports whether the
 	// body ends with them. It must not block or retain buffer.
 	AppendOutput(buffer []byte) (output []byte, finished bool)
 	// AppendKeepAlive appends what the stream sends after keepAliveInterval of silence.
@@ -39,7 +39,7 @@ const (
 // Stream is one response of type text/event-stream.
 //
 // Its body is chunked even for HTTP/1.0. nginx and HAProxy can declare that version, and report
-// a truncated body only if it has chunks. Each chunk holds whole events, so a parser that cannot
+// a truncated body only if it has chunks. A chunk holds whole events unless one is very large, so a parser that cannot
 // decode chunks skips their size lines as unknown fields. See journal/bug-proxy-chain.md.
 type Stream struct {
 	server *Server

@@ -8,6 +8,7 @@ package jsonbody
 import (
 	"bytes"
 	"errors"
+	"io"
 	"unicode/utf8"
 	"unsafe"
 
@@ -81,8 +82,13 @@ func (b *body) aliasText(spanIndex int32) string {
 // Append appends content to buffer as one line of JSON, without HTML escapes.
 func Append(buffer []byte, content any) []byte {
 	output := bytes.NewBuffer(buffer)
-	_ = json.MarshalWrite(output, content, outputOptions) // The APIs' types and validated JSON cannot fail.
+	Write(output, content)
 	return output.Bytes()
+}
+
+// Write is Append for content that may not fit into memory. It stops at an error of writer.
+func Write(writer io.Writer, content any) {
+	_ = json.MarshalWrite(writer, content, outputOptions) // The APIs' types and validated JSON cannot fail.
 }
 
 // MakeNullable returns a pointer that encodes the empty string as null.

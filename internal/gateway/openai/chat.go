@@ -2,7 +2,6 @@ package openai
 
 import (
 	"cmp"
-	"encoding/json"
 	"net/http"
 
 	"github.com/caldera-inference/tandem/internal/gateway/api"
@@ -107,7 +106,7 @@ func (f chatFormat) NewResult(turn *completion.Turn, plan *completion.Plan, outp
 }
 
 func (f chatFormat) NewChoicesResult(turns []*completion.Turn, plan *completion.Plan, outputs []completion.Output) any {
-	result := f.newResult(newIdentity("chatcmpl", "chat.completion", turns[0], plan), plan, outputs, (*logprobEncoder).appendChatObject)
+	result := f.newResult(newIdentity("chatcmpl", "chat.completion", turns[0], plan), plan, outputs, formatChatLogprobs)
 	result.PromptTokens = getPromptTokens(turns[0])
 	for index, turn := range turns {
 		result.Choices[index].Message = newChatMessage(turn, plan, &outputs[index])
@@ -168,14 +167,14 @@ type completionResult struct {
 
 // choice has a Message in a chat completion, and Text in a text completion.
 type choice struct {
-	Index        int             `json:"index"`
-	Message      *chatMessage    `json:"message,omitempty"`
-	Text         *string         `json:"text,omitempty"`
-	Logprobs     json.RawMessage `json:"logprobs"`
-	FinishReason string          `json:"finish_reason"`
-	StopToken    *uint32         `json:"stop_reason,omitempty"`
-	Tokens       []uint32        `json:"token_ids,omitempty"`
-	PromptTokens []uint32        `json:"prompt_token_ids,omitempty"`
+	Index        int          `json:"index"`
+	Message      *chatMessage `json:"message,omitempty"`
+	Text         *string      `json:"text,omitempty"`
+	Logprobs     any          `json:"logprobs"`
+	FinishReason string       `json:"finish_reason"`
+	StopToken    *uint32      `json:"stop_reason,omitempty"`
+	Tokens       []uint32     `json:"token_ids,omitempty"`
+	PromptTokens []uint32     `json:"prompt_token_ids,omitempty"`
 }
 
 type chatMessage struct {

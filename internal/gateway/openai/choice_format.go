@@ -1,7 +1,6 @@
 package openai
 
 import (
-	"encoding/json"
 	"slices"
 
 	"github.com/caldera-inference/tandem/internal/gateway/api"
@@ -37,13 +36,15 @@ func (choiceFormat) AppendErrorBody(err *api.Error, buffer []byte) []byte {
 type logprobAppender func(e *logprobEncoder, buffer []byte, tokens []wire.Logprobs) []byte
 
 // newResult returns a result whose choices lack their content.
-func (f choiceFormat) newResult(identity identity, plan *completion.Plan, outputs []completion.Output, appendLogprobs logprobAppender) completionResult {
+func (f choiceFormat) newResult(identity identity, plan *completion.Plan, outputs []completion.Output, formatLogprobs func(arrayFactory) any) completionResult {
 	result := completionResult{identity: identity, Choices: make([]choice, len(outputs))}
 	summaries := make([]completion.Summary, len(outputs))
 	for index, output := range outputs {
 		current := choice{Index: index, FinishReason: output.Reason.String()}
 		if plan.Parameters.Logprobs != nil {
-			current.Logprobs = json.RawMessage(appendLogprobs(&logprobEncoder{spellsIDs: f.spellsIDs}, nil, output.Logprobs))
+			current.Logprobs = formatLogprobs(func(appendElement elementAppender) *logprobArray {
+				return &logprobArray{output.Logprobs, appendElement, f.spellsIDs}
+			})
 		}
 		if plan.ReturnsTokens {
 			current.Tokens = output.Tokens

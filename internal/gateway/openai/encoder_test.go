@@ -251,3 +251,16 @@ func TestTextCompletionKeepsReasoningOfEngineWithoutRawOutput(t *testing.T) {
 		t.Errorf("the text is %q in a stream and %q otherwise, expected %q", streamed, whole, "aab")
 	}
 }
+
+// TestLastEventsOfLongResponseLeaveTheSharedWriter bounds what the done event appends.
+func TestLastEventsOfLongResponseLeaveTheSharedWriter(t *testing.T) {
+	encoder, token := newResponseEncoder(newSaved(), 2, fromFirstEvent), newToken(" mika")
+	token.Logprobs = wire.EncodeLogprobs(make([]engine.Logprob, 1+engine.MaxTopLogprobs))
+	for range 1000 {
+		encoder.AppendEvent(nil, 0, token)
+	}
+	output := encoder.AppendEvent(nil, 0, &wire.Entry{Kind: wire.EntryDone})
+	if _, writeRemainder := encoder.SplitOutput(output); len(output) > 4096 || writeRemainder == nil {
+		t.Errorf("the done event has appended %d bytes, expected at most 4096 and a remainder", len(output))
+	}
+}

@@ -6,6 +6,8 @@ import (
 	"strconv"
 	"unicode/utf8"
 
+	"github.com/go-json-experiment/json/jsontext"
+
 	"github.com/caldera-inference/tandem/engine"
 	"github.com/caldera-inference/tandem/internal/gateway/api"
 	"github.com/caldera-inference/tandem/internal/gateway/completion"
@@ -86,7 +88,7 @@ func appendSeparator(buffer []byte) []byte {
 
 // appendObjectStart appends the object of logprob, without its closing brace.
 func (e *logprobEncoder) appendObjectStart(buffer []byte, logprob engine.Logprob) []byte {
-	buffer = api.AppendJSONString(append(appendSeparator(buffer), `{"token":`...), e.spellToken(logprob))
+	buffer = api.AppendJSONString(append(buffer, `{"token":`...), e.spellToken(logprob))
 	buffer = append(appendValue(append(buffer, `,"logprob":`...), logprob.Value), `,"bytes":[`...)
 	for _, value := range logprob.Bytes {
 		buffer = strconv.AppendUint(appendSeparator(buffer), uint64(value), 10)
@@ -94,49 +96,116 @@ func (e *logprobEncoder) appendObjectStart(buffer []byte, logprob engine.Logprob
 	return append(buffer, ']')
 }
 
-// appendList appends the array that chat completions and responses have for tokens.
-func (e *logprobEncoder) appendList(buffer []byte, tokens []wire.Logprobs) []byte {
+// elementAppender appends what an array has for a token, given the result of decodeToken.
+type elementAppender func(e *logprobEncoder, buffer []byte, logprobs []engine.Logprob) []byte
+
+// appendObject is the elementAppender of chat completions and responses.
+func (e *logprobEncoder) appendObject(buffer []byte, logprobs []engine.Logprob) []byte {
+	buffer = append(e.appendObjectStart(buffer, logprobs[0]), `,"top_logprobs":[`...)
+	for _, alternative := range logprobs[1:] {
+		buffer = append(e.appendObjectStart(appendSeparator(buffer), alternative), '}')
+	}
+	return append(buffer, "]}"...)
+}
+
+// appendAlternatives appends a map that also has the token itself, and the first of those with equal spellings.
+func (e *logprobEncoder) appendAlternatives(buffer []byte, logprobs []engine.Logprob) []byte {
+	buffer = append(buffer, '{')
+	keys := make([][]byte, 0, 1+engine.MaxTopLogprobs)
+	for _, logprob := range logprobs {
+		if key := e.spellToken(logprob); !slices.ContainsFunc(keys, func(other []byte) bool { return slices.Equal(key, other) }) {
+			keys = append(keys, key)
+			buffer = appendValue(append(api.AppendJSONString(appendSeparator(buffer), key), ':'), logprob.Value)
+		}
+	}
+	return append(buffer, '}')
+}
+
+func (e *logprobEncoder) appendSpelling(buffer []byte, logprobs []engine.Logprob) []byte {
+	return api.AppendJSONString(buffer, e.spellToken(logprobs[0]))
+}
+
+func (*logprobEncoder) appendTokenValue(buffer []byte, logprobs []engine.Logprob) []byte {
+	return appendValue(buffer, logprobs[0].Value)
+}
+
+func (e *logprobEncoder) appendOffset(buffer []byte, logprobs []engine.Logprob) []byte {
+	buffer = strconv.AppendInt(buffer, int64(e.textOffset), 10)
+	for _, value := range logprobs[0].Bytes {
+		if utf8.RuneStart(value) {
+			e.textOffset++
+		}
+	}
+	return buffer
+}
+
+func (e *logprobEncoder) appendArray(buffer []byte, tokens []wire.Logprobs, appendElement elementAppender) []byte {
 	buffer = append(buffer, '[')
 	for _, encoded := range tokens {
-		logprobs := e.decodeToken(encoded)
-		buffer = append(e.appendObjectStart(buffer, logprobs[0]), `,"top_logprobs":[`...)
-		for _, alternative := range logprobs[1:] {
-			buffer = append(e.appendObjectStart(buffer, alternative), '}')
-		}
-		buffer = append(buffer, "]}"...)
+		buffer = appendElement(e, appendSeparator(buffer), e.decodeToken(encoded))
 	}
 	return append(buffer, ']')
 }
 
-// appendChatObject appends the logprobs of a chat completion's choice.
+// appendChatObject appends the logprobs of a chat completion's chunk.
 func (e *logprobEncoder) appendChatObject(buffer []byte, tokens []wire.Logprobs) []byte {
-	return append(e.appendList(append(buffer, `{"content":`...), tokens), `,"refusal":null}`...)
+	return append(e.appendArray(append(buffer, `{"content":`...), tokens, (*logprobEncoder).appendObject), `,"refusal":null}`...)
 }
 
-// appendTextObject appends the logprobs of a text completion's choice. A token's map of alternatives
-// also has the token itself, and the first of those with equal spellings.
+// appendTextObject appends the logprobs of a text completion's chunk.
 func (e *logprobEncoder) appendTextObject(buffer []byte, tokens []wire.Logprobs) []byte {
-	buffer = append(buffer, `{"top_logprobs":[`...)
-	spellings, values, offsets := []byte(`],"tokens":[`), []byte(`],"token_logprobs":[`), []byte(`],"text_offset":[`)
-	var keys [][]byte
-	for _, encoded := range tokens {
-		logprobs := e.decodeToken(encoded)
-		buffer, keys = append(appendSeparator(buffer), '{'), keys[:0]
-		for _, logprob := range logprobs {
-			if key := e.spellToken(logprob); !slices.ContainsFunc(keys, func(other []byte) bool { return slices.Equal(key, other) }) {
-				keys = append(keys, key)
-				buffer = appendValue(append(api.AppendJSONString(appendSeparator(buffer), key), ':'), logprob.Value)
-			}
-		}
-		buffer = append(buffer, '}')
-		spellings = api.AppendJSONString(appendSeparator(spellings), keys[0])
-		values = appendValue(appendSeparator(values), logprobs[0].Value)
-		offsets = strconv.AppendInt(appendSeparator(offsets), int64(e.textOffset), 10)
-		for _, value := range logprobs[0].Bytes {
-			if utf8.RuneStart(value) {
-				e.textOffset++
-			}
-		}
+	buffer = e.appendArray(append(buffer, `{"top_logprobs":`...), tokens, (*logprobEncoder).appendAlternatives)
+	buffer = e.appendArray(append(buffer, `,"tokens":`...), tokens, (*logprobEncoder).appendSpelling)
+	buffer = e.appendArray(append(buffer, `,"token_logprobs":`...), tokens, (*logprobEncoder).appendTokenValue)
+	return append(e.appendArray(append(buffer, `,"text_offset":`...), tokens, (*logprobEncoder).appendOffset), '}')
+}
+
+// logprobArray is appendArray for a whole turn. Its JSON is six times the size of tokens, so that is never in memory at once.
+type logprobArray struct {
+	tokens        []wire.Logprobs
+	appendElement elementAppender
+	spellsIDs     bool
+}
+
+func newLogprobObjects(tokens []wire.Logprobs) *logprobArray {
+	return &logprobArray{tokens: tokens, appendElement: (*logprobEncoder).appendObject}
+}
+
+// MarshalJSONTo implements json.MarshalerTo.
+func (a *logprobArray) MarshalJSONTo(output *jsontext.Encoder) error {
+	encoder := logprobEncoder{spellsIDs: a.spellsIDs}
+	var element []byte
+	err := output.WriteToken(jsontext.BeginArray)
+	for index := 0; index < len(a.tokens) && err == nil; index++ {
+		element = a.appendElement(&encoder, element[:0], encoder.decodeToken(a.tokens[index]))
+		err = output.WriteValue(element)
 	}
-	return append(append(append(append(buffer, spellings...), values...), offsets...), "]}"...)
+	if err != nil {
+		return err
+	}
+	return output.WriteToken(jsontext.EndArray)
+}
+
+// arrayFactory returns an array with an element for each token of a choice.
+type arrayFactory func(elementAppender) *logprobArray
+
+// formatChatLogprobs is appendChatObject for a whole choice.
+func formatChatLogprobs(newArray arrayFactory) any {
+	return struct {
+		Content *logprobArray `json:"content"`
+		Refusal *struct{}     `json:"refusal"`
+	}{Content: newArray((*logprobEncoder).appendObject)}
+}
+
+// formatTextLogprobs is appendTextObject for a whole choice.
+func formatTextLogprobs(newArray arrayFactory) any {
+	return struct {
+		Alternatives *logprobArray `json:"top_logprobs"`
+		Spellings    *logprobArray `json:"tokens"`
+		Values       *logprobArray `json:"token_logprobs"`
+		Offsets      *logprobArray `json:"text_offset"`
+	}{
+		newArray((*logprobEncoder).appendAlternatives), newArray((*logprobEncoder).appendSpelling),
+		newArray((*logprobEncoder).appendTokenValue), newArray((*logprobEncoder).appendOffset),
+	}
 }

@@ -78,6 +78,12 @@ func (r *responseRequest) newOperation(model api.Model) (operation wire.Request,
 	return operation, err
 }
 
+// withholdsID reports whether the client can name the response only once it has the whole result.
+func (r *responseRequest) withholdsID() bool {
+	metadata := &r.saved.metadata
+	return !r.options.IsStreamed && !metadata.Options.Background && metadata.RequestHash == 0
+}
+
 // attachSavedResponse completes r.saved, and makes operation save it. The first sourceKeep bytes
 // of its source are those of the session's last turn, and precede r.items.
 func (r *responseRequest) attachSavedResponse(operation *wire.Request, sourceKeep int) {
@@ -97,6 +103,8 @@ func (r *responseRequest) attachSavedResponse(operation *wire.Request, sourceKee
 	if operation.MaxTokens > 0 {
 		metadata.Options.MaxOutputTokens = new(operation.MaxTokens)
 	}
+	// The request of such a response can still fail after the start of its turn.
+	operation.DefersBill = r.withholdsID() || metadata.Options.Conversation != nil || (metadata.Options.Background && metadata.RequestHash == 0)
 	if !metadata.Options.Store {
 		operation.Lifetime = wire.LifetimeEphemeral
 		if metadata.RequestHash != 0 {
@@ -143,8 +151,11 @@ func (h handlers) startResponse(header http.Header, request *api.Request, r *res
 	if err != nil {
 		return nil, err
 	}
-	if err := h.joinConversation(request, r, turn.ID); err != nil {
-		turn.Discard()
+	if err = h.joinConversation(request, r, turn.ID); err == nil && !r.withholdsID() {
+		err = turn.SettleBill()
+	}
+	if err != nil {
+		turn.Discard(err)
 		return nil, err
 	}
 	r.saved.turn = turn.ID
@@ -211,9 +222,8 @@ func (h handlers) sendNewResponse(writer http.ResponseWriter, request *api.Reque
 		api.WriteJSON(writer, saved.formatRunning())
 		return nil
 	}
-	defer func() { turn.EndRequest(request.Context().Err() != nil) }()
 	return completion.WriteWhenReady(writer, appendErrorBody, func() (any, *api.Error) {
 		output, err := turn.CollectOutput(request.Context(), options.Stop)
-		return saved.formatFinished(output), err
+		return saved.formatFinished(output), turn.EndRequest(request.Context(), err)
 	})
 }

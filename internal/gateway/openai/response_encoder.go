@@ -57,8 +57,10 @@ var (
 // turn from its first token even if the client resumes later: sequence numbers
 // depend on all earlier text, and the last events repeat it.
 type responseEncoder struct {
+	valueQueue
 	saved    *savedResponse
 	splitter completion.Splitter
+	logprobs logprobEncoder
 	// parts is the output so far. events and itemFields, which identifies an item and
 	// its part, belong to the last of them.
 	parts       []completion.Part
@@ -120,6 +122,7 @@ func (e *responseEncoder) AppendEvent(buffer []byte, _ uint64, entry *wire.Entry
 }
 
 func (e *responseEncoder) appendFragment(buffer []byte, fragment completion.Fragment) []byte {
+	e.countFragment(&fragment)
 	if e.saved.metadata.IsCompaction || e.saved.metadata.IsPrewarm {
 		e.parts = completion.AppendFragment(e.parts, fragment)
 		return buffer // It has one item, which is sent whole, or none.
@@ -138,17 +141,10 @@ func (e *responseEncoder) appendFragment(buffer []byte, fragment completion.Frag
 		return buffer
 	}
 	buffer = append(e.appendEventHead(buffer, e.events.delta), e.itemFields...)
-	buffer = append(e.appendLogprobs(buffer, fragment.Logprobs), `"delta":`...)
-	return append(api.AppendJSONString(buffer, fragment.Text), "}\n\n"...)
-}
-
-// appendLogprobs appends the field that the delta and done events of a message have.
-func (e *responseEncoder) appendLogprobs(buffer []byte, tokens []wire.Logprobs) []byte {
-	if e.events != &messageEvents {
-		return buffer
+	if e.events == &messageEvents {
+		buffer = append(e.logprobs.appendArray(append(buffer, `"logprobs":`...), fragment.Logprobs, (*logprobEncoder).appendObject), ',')
 	}
-	var encoder logprobEncoder
-	return append(encoder.appendList(append(buffer, `"logprobs":`...), tokens), ',')
+	return append(api.AppendJSONString(append(buffer, `"delta":`...), fragment.Text), "}\n\n"...)
 }
 
 // appendItemStart appends the events that add the last of e.parts, without its text.
@@ -184,7 +180,7 @@ func (e *responseEncoder) appendItemEnd(buffer []byte, status string) []byte {
 	item := e.saved.newOutputItem(index, e.parts[index])
 	formatted := e.saved.formatItem(item, status)
 	formatted.setLogprobs(&e.parts[index])
-	fields, text := string(e.appendLogprobs([]byte(e.itemFields), e.parts[index].Logprobs)), item.Texts[0]
+	fields, text := e.itemFields, item.Texts[0]
 	switch e.events {
 	case &builtInCallEvents:
 		return e.appendWholeItem(buffer, formatted)
@@ -193,8 +189,12 @@ func (e *responseEncoder) appendItemEnd(buffer []byte, status string) []byte {
 	case &customCallEvents:
 		text = *formatted.Input
 	}
-	if e.events.done != "" {
-		buffer = e.appendValueEvent(buffer, e.events.done, fields+e.events.doneKey, text)
+	if e.events.done != "" && e.countEvent() {
+		buffer = append(e.appendEventHead(buffer, e.events.done), fields...)
+		if e.events == &messageEvents {
+			buffer = append(e.appendValue(append(buffer, `"logprobs":`...), newLogprobObjects(e.parts[index].Logprobs)), ',')
+		}
+		buffer = append(e.appendValue(append(buffer, e.events.doneKey...), text), "}\n\n"...)
 	}
 	if e.events.partEvent != "" {
 		part := newContentPart(e.events.partType, item.Texts[0])
@@ -274,5 +274,5 @@ func (e *responseEncoder) appendValueEvent(buffer []byte, eventType, fields stri
 	if !e.countEvent() {
 		return buffer
 	}
-	return append(jsonbody.Append(append(e.appendEventHead(buffer, eventType), fields...), content), "}\n\n"...)
+	return append(e.appendValue(append(e.appendEventHead(buffer, eventType), fields...), content), "}\n\n"...)
 }

@@ -39,18 +39,18 @@ type responseItem struct {
 }
 
 type contentPart struct {
-	Type        string          `json:"type"`
-	Text        string          `json:"text"`
-	ImageURL    string          `json:"image_url,omitempty"`
-	Detail      string          `json:"detail,omitempty"`
-	Annotations []struct{}      `json:"annotations,omitzero"`
-	Logprobs    json.RawMessage `json:"logprobs,omitzero"`
+	Type        string        `json:"type"`
+	Text        string        `json:"text"`
+	ImageURL    string        `json:"image_url,omitempty"`
+	Detail      string        `json:"detail,omitempty"`
+	Annotations []struct{}    `json:"annotations,omitzero"`
+	Logprobs    *logprobArray `json:"logprobs,omitzero"`
 }
 
 func newContentPart(partType, text string) contentPart {
 	part := contentPart{Type: partType, Text: text}
 	if partType == "output_text" {
-		part.Annotations, part.Logprobs = []struct{}{}, json.RawMessage("[]")
+		part.Annotations, part.Logprobs = []struct{}{}, newLogprobObjects(nil)
 	}
 	return part
 }
@@ -58,7 +58,7 @@ func newContentPart(partType, text string) contentPart {
 // setLogprobs gives the item of an output's part its log probabilities, if it has any.
 func (i *responseItem) setLogprobs(part *completion.Part) {
 	if len(part.Logprobs) > 0 {
-		i.Content[0].Logprobs = new(logprobEncoder).appendList(nil, part.Logprobs)
+		i.Content[0].Logprobs = newLogprobObjects(part.Logprobs)
 	}
 }
 

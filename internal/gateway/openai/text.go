@@ -72,7 +72,7 @@ func (f textFormat) NewResult(turn *completion.Turn, plan *completion.Plan, outp
 }
 
 func (f textFormat) NewChoicesResult(turns []*completion.Turn, plan *completion.Plan, outputs []completion.Output) any {
-	result := f.newResult(newIdentity("cmpl", "text_completion", turns[0], plan), plan, outputs, (*logprobEncoder).appendTextObject)
+	result := f.newResult(newIdentity("cmpl", "text_completion", turns[0], plan), plan, outputs, formatTextLogprobs)
 	promptTokens := getPromptTokens(turns[0])
 	for index, output := range outputs {
 		var text []byte

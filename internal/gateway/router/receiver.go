@@ -129,7 +129,7 @@ func (r *receiver) acceptReply(call *Call, reply *wire.Reply) {
 	if call.isAccepted() {
 		return
 	}
-	call.isUnstored, call.isEvictable = !call.request.Lifetime.IsStored(), reply.StoredUID != 0
+	call.isUnstored, call.isEvictable = !call.request.Lifetime.IsStored() || call.request.DefersBill, reply.StoredUID != 0
 	call.isUnconfirmed = reply.Turn.NeedsConfirmation && (call.request.SourceKeep > 0 || len(call.request.Source) > 0)
 	if wire.IsDerivedKey(call.route.key) {
 		call.keyedNonce = call.request.Nonce

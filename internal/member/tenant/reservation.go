@@ -30,8 +30,11 @@ func (r *Reservation) holdStream() {
 	}
 }
 
-// Release frees the stream. Further calls do nothing.
+// Release frees the stream. Further calls do nothing, and r may be nil.
 func (r *Reservation) Release() {
+	if r == nil {
+		return
+	}
 	r.ledger.mutex.Lock()
 	defer r.ledger.mutex.Unlock()
 	if r.isHeld {

@@ -90,6 +90,10 @@ func (o *owner) reconcileEnding() {
 			o.ending.code = code
 		}
 	}
+	if o.ending != nil && o.claim.IsBillDeferred() {
+		o.claim.SettleBill()
+		o.reportCommittedUsage()
+	}
 	if o.ending == nil || (!o.writer.HasConflict() && !o.saveEnd()) {
 		return
 	}

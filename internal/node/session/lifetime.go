@@ -25,6 +25,10 @@ func (o *owner) reconcileLifetime() clock.Monotonic {
 		return clock.Never
 	}
 	s.idleTimeout = s.getIdleTimeout()
+	if o.claim.IsBillDeferred() {
+		o.reconcileDeferral()
+		return s.getBatchTime()
+	}
 	if now < s.readerDeadline && s.log.HasVisibleTurn() {
 		return s.readerDeadline
 	}

@@ -65,7 +65,9 @@ func (o *owner) serveCall(c *call.Call) {
 		return
 	}
 	if turn == nil {
-		o.serveNewTurn(c)
+		if o.admitsTurnAfterDeferral(c) {
+			o.serveNewTurn(c)
+		}
 		return
 	}
 	if c.Request.RenewsSession {
@@ -85,10 +87,19 @@ func (o *owner) serveCall(c *call.Call) {
 		}
 		o.cancelForClient(c.Request)
 	}
+	o.resolveDeferral(c.Request, turn)
 	if operation == wire.OperationErase && !turn.IsErased {
 		c.ChangeLog(&s.log, func() { o.eraseTurn(turn) })
 	}
-	o.queueReply(c, c.NewAcceptance(s.key, &s.log, turn))
+	reply := c.NewAcceptance(s.key, &s.log, turn)
+	if c.Request.IsPoll && o.defersBill(turn) {
+		reply.Turn.DoneID = 0 // The turn may yet be erased, so nothing may depend on it.
+	}
+	if c.Request.SettlesBill {
+		o.releaseReply(c, reply) // No client sees it, and a timeout of the store would fail a billed request.
+	} else {
+		o.queueReply(c, reply)
+	}
 }
 
 // keepsTurnForReader answers c, which has wire.Request.IsDisconnect, and reports true if another gateway

@@ -13,7 +13,7 @@ import (
 // owner had not seen when the node joined, and so does not repeat the older turns that it copies.
 //
 // In a session of the store, a turn is lost with its nodes until its end is stored. The owner therefore also
-// waits for that write, and the followers for the owner's bill (rule S1).
+// waits for that write (rule S1), and for the end of a deferral (rule B1). The followers wait for the owner's bill.
 
 // getTurnState returns the wire.Checkpoint.Turn for the next Append.
 func (o *owner) getTurnState() wire.TurnState {
@@ -25,7 +25,8 @@ func (o *owner) getTurnState() wire.TurnState {
 }
 
 // reportUsage bills the committed turns that end at or before the event eventLimit, and reports whether there were any.
-func (s *Session) reportUsage(eventLimit uint64) (hasEndedTurn bool) {
+// waivedTurn is wire.TurnState.WaivedTurn.
+func (s *Session) reportUsage(eventLimit uint64, waivedTurn uint32) (hasEndedTurn bool) {
 	index := int(s.firstUnbilledTurn) - 1
 	if index < 0 || index >= s.log.CountTurns() || s.log.GetTurn(index).DoneID == 0 {
 		return false
@@ -34,7 +35,7 @@ func (s *Session) reportUsage(eventLimit uint64) (hasEndedTurn bool) {
 	if s.owner != nil {
 		kind = telemetry.EventTurnFinished
 	}
-	nextIndex := s.reporter.ReportBilledTurns(kind, index, min(s.log.CountEventsBefore(s.committedLength), eventLimit))
+	nextIndex := s.reporter.ReportBilledTurns(kind, index, min(s.log.CountEventsBefore(s.committedLength), eventLimit), int(waivedTurn)-1)
 	s.firstUnbilledTurn = uint32(nextIndex + 1)
 	return nextIndex > index
 }
@@ -43,15 +44,19 @@ func (s *Session) reportUsage(eventLimit uint64) (hasEndedTurn bool) {
 func (s *Session) reportReplicatedUsage(ownerState *wire.TurnState) {
 	s.firstUnbilledTurn = cmp.Or(s.firstUnbilledTurn, ownerState.FirstUnbilledTurn)
 	eventLimit := uint64(math.MaxUint64)
-	if index := max(int(ownerState.FirstUnbilledTurn)-1, 0); s.log.IsInStore() && index < s.log.CountTurns() {
+	if index := max(int(ownerState.FirstUnbilledTurn)-1, 0); index < s.log.CountTurns() {
 		eventLimit = s.log.GetTurn(index).After
 	}
-	s.reportUsage(eventLimit)
+	s.reportUsage(eventLimit, ownerState.WaivedTurn)
 }
 
 // reportCommittedUsage is the owner's reportUsage. The next Append tells the followers of the commit.
 func (o *owner) reportCommittedUsage() {
-	if !o.session.isInMissingStore() && o.session.reportUsage(o.writer.GetEventLimit()) {
+	eventLimit := o.writer.GetEventLimit()
+	if o.claim.IsBillDeferred() {
+		eventLimit = min(eventLimit, o.session.log.GetLastTurn().After)
+	}
+	if !o.session.isInMissingStore() && o.session.reportUsage(eventLimit, o.claim.GetWaivedTurn()) {
 		o.usageAppendIndex = o.followers.GetNextIndex()
 		o.requestAppend()
 		if n := o.session.node; !n.Health.IsEvacuating() {

@@ -8,8 +8,8 @@ var errorCodes = map[wire.Abandonment]wire.Code{
 }
 
 // ReportBilledTurns reports an event of kind for each billed turn from index firstTurn on that ends
-// within the first committedEvents. It returns the index of the first turn that does not end there.
-func (r *Reporter) ReportBilledTurns(kind EventKind, firstTurn int, committedEvents uint64) (nextTurn int) {
+// within the first committedEvents, except the one with index waivedTurn. It returns the index of the first turn that does not end there.
+func (r *Reporter) ReportBilledTurns(kind EventKind, firstTurn int, committedEvents uint64, waivedTurn int) (nextTurn int) {
 	for nextTurn = firstTurn; nextTurn < r.log.CountTurns(); nextTurn++ {
 		turn := r.log.GetTurn(nextTurn)
 		if turn.DoneID == 0 || turn.DoneID > committedEvents {
@@ -17,7 +17,7 @@ func (r *Reporter) ReportBilledTurns(kind EventKind, firstTurn int, committedEve
 		}
 		event := r.newTurnEvent(kind, turn)
 		event.Cause = Cause(errorCodes[event.Turn.Done.Abandonment])
-		if event.Turn.Done.IsBilled() {
+		if event.Turn.Done.IsBilled() && nextTurn != waivedTurn {
 			r.Report(event)
 		}
 	}

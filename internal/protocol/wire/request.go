@@ -105,7 +105,8 @@ type Request struct {
 	Confirms bool `cbor:"50,keyasint,omitempty"`
 	// IsSuspect reports that the gateway has received a RenderFailure for the same input.
 	IsSuspect bool `cbor:"110,keyasint,omitempty"`
-	// FollowsFault marks the erase of a turn whose request a fault has ended. If it still runs, it is free.
+	// FollowsFault marks the erase of a turn whose request a fault or a refusal has ended. It is free if it
+	// still runs, or if its bill is deferred.
 	FollowsFault bool `cbor:"51,keyasint,omitempty"`
 	// IsDisconnect marks a cancel whose client has only closed its connection. That client may have resumed
 	// the turn on another, so the answer is CodeConflict if the turn has a reader.
@@ -117,6 +118,11 @@ type Request struct {
 	ClaimsTurn bool `cbor:"130,keyasint,omitempty"`
 	// WithholdsTokens marks a request whose client gets no token before the turn's end.
 	WithholdsTokens bool `cbor:"630,keyasint,omitempty"`
+	// DefersBill marks a turn whose request may still fail without its client learning anything. Its bill waits for
+	// SettlesBill, an erase, or its tenant's use of it. An erase with DefersBill renews that wait instead.
+	DefersBill bool `cbor:"900,keyasint,omitempty"`
+	// SettlesBill marks the status request that precedes the answer to such a turn's request.
+	SettlesBill bool `cbor:"901,keyasint,omitempty"`
 	// IsSessionRead marks a read of the session API. Unlike any other read, it cannot claim a turn
 	// that another API has started, and is refused until that API's gateway has.
 	IsSessionRead bool `cbor:"131,keyasint,omitempty"`

@@ -54,14 +54,21 @@ func (d *Done) IsBilled() bool {
 	}
 }
 
+// MinDeferralTimeout is the least time for which an owner defers the bill of an ended turn without a renewal.
+const MinDeferralTimeout = 10 * time.Second
+
 // TurnState is what the next owner needs to cancel, bill and expire turns as the previous one would have.
 type TurnState struct {
 	Claim Claim `cbor:"1,keyasint,omitempty"`
-	// UnreadFor is the time since the running turn had a reader.
+	// UnreadFor is the time since the running turn had a reader, or since the renewal of a deferred bill.
 	UnreadFor CoarseDuration `cbor:"2,keyasint,omitempty"`
 	// FirstUnbilledTurn is the number, from 1, of the first turn whose end the owner has not seen
 	// committed, and stored if the session is in the store. It is 0 before the owner's first Append.
 	FirstUnbilledTurn uint32 `cbor:"4,keyasint,omitempty"`
+	// IsBillDeferred reports that the last turn has Request.DefersBill, and is neither settled nor waived.
+	IsBillDeferred bool `cbor:"900,keyasint,omitempty"`
+	// WaivedTurn is the number, from 1, of the latest turn whose deferred bill was waived, or 0.
+	WaivedTurn uint32 `cbor:"901,keyasint,omitempty"`
 	// IdleFor is the elapsed part of the idle timeout, and ReaderWait the time that an interrupted
 	// reader has left to return. Both are 0 while a turn runs.
 	IdleFor    time.Duration `cbor:"10,keyasint,omitempty"`
@@ -88,7 +95,11 @@ func (s *TurnState) encode(buffer []byte, isFollowed bool) []byte {
 	if *s == (TurnState{}) && !isFollowed {
 		return buffer
 	}
-	for _, value := range [...]uint64{uint64(s.Claim), uint64(s.UnreadFor), 0, uint64(s.FirstUnbilledTurn)} {
+	deferral := uint64(s.WaivedTurn) << 1
+	if s.IsBillDeferred {
+		deferral |= 1
+	}
+	for _, value := range [...]uint64{uint64(s.Claim), uint64(s.UnreadFor), deferral, uint64(s.FirstUnbilledTurn)} {
 		buffer = binary.AppendUvarint(buffer, value)
 	}
 	if s.IdleFor == 0 && s.ReaderWait == 0 && s.StoredCount == 0 && !isFollowed {
@@ -105,7 +116,8 @@ func (s *TurnState) decode(d *decoder) {
 	*s = TurnState{}
 	if len(d.data) > 0 {
 		s.Claim, s.UnreadFor = Claim(d.readInt()), CoarseDuration(d.readUvarint())
-		d.readUvarint() // unused, like the CBOR key 3
+		deferral := d.readUvarint()
+		s.IsBillDeferred, s.WaivedTurn = deferral&1 != 0, uint32(deferral>>1)
 		s.FirstUnbilledTurn = uint32(d.readUvarint())
 	}
 	if len(d.data) > 0 {

@@ -51,6 +51,8 @@ func generateMessages(seed uint64) []Message {
 		switch message := message.(type) {
 		case *Append:
 			message.CommittedLength %= message.Checkpoint.Length + 1
+			message.Checkpoint.Turn.IdleFor &= math.MaxInt64
+			message.Checkpoint.Turn.ReaderWait &= math.MaxInt64
 		case *Fetch:
 			message.Priority %= TransferPriorityCount
 		}

@@ -1,5 +1,5 @@
 // Package claim tracks whether a client still waits for a session's running turn. It decides
-// when that turn may generate, and when it is abandoned.
+// when that turn may generate, when it is abandoned, and how long its bill is deferred.
 package claim
 
 import (
@@ -72,6 +72,11 @@ type Tracker struct {
 	state     state
 	// isWithheld reports that the client has received no token, and has not left.
 	isWithheld bool
+	// isDeferred and waivedTurn are those of wire.TurnState. isKeyed reports that a deferred turn has an idempotency key.
+	isDeferred, isKeyed bool
+	waivedTurn          uint32
+	// settledTurn is the number, from 1, of the last turn whose bill no late repetition of its request may defer.
+	settledTurn int
 	// readAt is the start of the timeout, and presentAt the last time at which a reader may have existed.
 	readAt, presentAt clock.Running
 	// pausedAt is the time of the last Reconcile if that had PresenceUnknown, and otherwise 0.
@@ -87,6 +92,9 @@ func NewTracker(now clock.Running, log *sessionlog.Log, abandonTimeout time.Dura
 	if previous.Claim == wire.ClaimWithheld {
 		t.state, t.isWithheld = stateClaimed, true
 	}
+	if t.waivedTurn = previous.WaivedTurn; previous.IsBillDeferred {
+		t.deferBill()
+	}
 	t.resumeTimeout(now, previous.UnreadFor.ToDuration())
 	return t
 }
@@ -99,7 +107,8 @@ func (t *Tracker) resumeTimeout(now clock.Running, unreadFor time.Duration) {
 
 // SaveState sets the fields of saved that NewTracker reads.
 func (t *Tracker) SaveState(now clock.Running, saved *wire.TurnState) {
-	if t.log.IsRunning() {
+	saved.IsBillDeferred, saved.WaivedTurn = t.isDeferred, t.waivedTurn
+	if t.log.IsRunning() || t.isDeferred {
 		saved.Claim = wireClaims[t.state]
 		if t.IsClaimed() && t.isWithheld {
 			saved.Claim = wire.ClaimWithheld
@@ -108,7 +117,9 @@ func (t *Tracker) SaveState(now clock.Running, saved *wire.TurnState) {
 	}
 }
 
-func (t *Tracker) isResumable() bool { return t.log.GetLastTurn().Lifetime != wire.LifetimeEphemeral }
+func (t *Tracker) isResumable() bool {
+	return t.log.GetLastTurn().Lifetime != wire.LifetimeEphemeral && !t.IsSecret()
+}
 
 func (t *Tracker) getTimeout() time.Duration {
 	if t.isResumable() || t.IsClaimed() {
@@ -148,6 +159,9 @@ func (t *Tracker) NoteAcceptance(now clock.Running, gateway wire.MemberID, reque
 	t.turnIndex = t.log.CountTurns() - 1
 	if isNewTurn {
 		t.gateway, t.isWithheld = gateway, false
+	}
+	if request.DefersBill && (isNewTurn || !t.IsClaimed()) && t.settledTurn != t.log.CountTurns() {
+		t.deferBill()
 	}
 	if request.WithholdsTokens && t.log.GetLastTurn().Lifetime == wire.LifetimeReplayable {
 		t.isWithheld = true
@@ -211,7 +225,7 @@ func (t *Tracker) Reconcile(now clock.Running, presence Presence) (cause wire.Ab
 		t.pausedAt = now
 		return wire.AbandonmentNone, false
 	}
-	if presence == PresenceReading || (t.IsClaimed() && t.log.GetLastTurn().Lifetime == wire.LifetimeBackground) {
+	if presence == PresenceReading || (t.IsClaimed() && t.isResumable() && t.log.GetLastTurn().Lifetime == wire.LifetimeBackground) {
 		t.readAt = now
 	}
 	if presence == PresenceRefused {

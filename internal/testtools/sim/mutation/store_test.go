@@ -11,10 +11,10 @@ var storeMutations = []mutation{
 		{"node/session/store.go", "length = s.log.FindTurn(reply.Turn.After).End", "length = s.log.GetLength()"},
 	}},
 	{"rule S1: the owner bills an unstored turn", storeSimulator, []edit{
-		{"node/session/usage.go", "reportUsage(o.writer.GetEventLimit())", "reportUsage(math.MaxUint64)"},
+		{"node/session/usage.go", "eventLimit := o.writer.GetEventLimit()", "eventLimit := uint64(math.MaxUint64)"},
 	}},
 	{"rule S1: a follower bills an unstored turn", detector{"testtools/sim", "TestTurnLostBeforeItsEndIsStoredIsFree"}, []edit{
-		{"node/session/usage.go", "s.log.IsInStore() && index", "false && index"},
+		{"node/session/usage.go", "0); index < s.log.CountTurns()", "0); false"},
 	}},
 	{"rule S2: a stream precedes its turn's start", storeSimulator, []edit{
 		{"node/session/store.go", "length = s.log.FindTurn(reply.Turn.After).End", "length = 0"},
