@@ -51,6 +51,18 @@ func TestNextResponseWithAnotherSaltMissesCache(t *testing.T) {
 	}
 }
 
+func TestRepeatedCreateWithAnotherSaltConflicts(t *testing.T) {
+	t.Parallel()
+	client := newClient(t, gatewaytest.StartCluster(t, 2, 0).StartGateway(nil))
+	for _, step := range []struct {
+		salt   string
+		status int
+	}{{"a", 200}, {"b", 409}, {"", 409}, {"a", 200}} {
+		body := fmt.Sprintf(`{"id":"s","model":"fake","prompt":"text","max_tokens":2,"cache_salt":%q}`, step.salt)
+		client.sendRequest("POST /v1/sessions", body).expectStatus(step.status).readBody()
+	}
+}
+
 func decodeCachedTokens(t *testing.T, body string) int {
 	type details struct {
 		CachedTokens int `json:"cached_tokens"`

@@ -18,6 +18,9 @@ from .messages import Message, decode_tokens
 
 # A template has the role of a later system message if it renders messages with these roles in their order.
 PROBE_ROLES = ("system", "user", "system", "user", "assistant", "system", "assistant", "user", "system")
+# This marks a system message inside a user's, as in engine/system_messages.go.
+SYSTEM_TAG = "operator:system"
+SYSTEM_TAG_PATTERN = re.compile(rf"<(\s*/?\s*{SYSTEM_TAG})", re.IGNORECASE)
 
 
 def join_messages(first: Message, second: Message) -> Message:
@@ -26,14 +29,19 @@ def join_messages(first: Message, second: Message) -> Message:
     return first | {"text": prefix + second.get("text", ""), "images": first.get("images", []) + moved_images}
 
 
+def tag_message(message: Message, is_first: bool) -> Message:
+    """Put a later system message between tags, and escape such tags inside it and in a user's or a tool's text."""
+    is_later_system = message["role"] == "system" and not is_first
+    fields = ("name", "text") if is_later_system or message["role"] in ("user", "tool") else ("name",)
+    escaped = message | {field: SYSTEM_TAG_PATTERN.sub(r"[\1", message[field]) for field in fields if field in message}
+    if is_later_system:
+        return {"role": "user", "text": f"<{SYSTEM_TAG}>\n{escaped.get('text', '')}\n</{SYSTEM_TAG}>"}
+    return escaped
+
+
 def inline_later_system_messages(messages: list[Message]) -> list[Message]:
     """Make each system message but the first a user's text, and join it with the user's adjacent messages."""
-    converted = messages[:1] + [
-        {"role": "user", "text": f"<system>\n{message.get('text', '')}\n</system>"}
-        if message["role"] == "system"
-        else message
-        for message in messages[1:]
-    ]
+    converted = [tag_message(message, index == 0) for index, message in enumerate(messages)]
     joined: list[Message] = []
     for role, group in groupby(converted, key=itemgetter("role")):
         parts = list(group)

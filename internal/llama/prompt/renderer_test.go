@@ -210,7 +210,7 @@ func TestInlinedMessagesKeepRolesAlternating(t *testing.T) {
 
 func TestLaterSystemMessageKeepsItsRoleIfTheTemplateHasOne(t *testing.T) {
 	const body = `[{{ m.role }} {{ m.content }}]{% endfor %}`
-	const inlined = "[system a][user b\n\n<system>\nc\n</system>\n\nd][assistant e][user <system>\nf\n</system>]"
+	const inlined = "[system a][user b\n\n<operator:system>\nc\n</operator:system>\n\nd][assistant e][user <operator:system>\nf\n</operator:system>]"
 	input := engine.Input{Messages: []engine.Message{
 		{Role: engine.RoleSystem, Text: "a"}, {Role: engine.RoleUser, Text: "b"}, {Role: engine.RoleSystem, Text: "c"},
 		{Role: engine.RoleUser, Text: "d"}, {Role: engine.RoleAssistant, Text: "e"}, {Role: engine.RoleSystem, Text: "f"},
@@ -238,7 +238,7 @@ func TestStrictTemplateAcceptsConversationOfLastRelease(t *testing.T) {
 	input := engine.Input{Messages: []engine.Message{
 		{Role: engine.RoleSystem, Text: "a"}, {Role: engine.RoleDeveloper, Text: "b"}, {Role: engine.RoleUser, Text: "c"}, {Role: engine.RoleUser, Text: "d"},
 	}}
-	if actual, expected := tokens.Decode(renderInput(t, alternatingTemplate, input)), "[a\n\n<system>\nb\n</system>\n\nc\n\nd]"; actual != expected {
+	if actual, expected := tokens.Decode(renderInput(t, alternatingTemplate, input)), "[a\n\n<operator:system>\nb\n</operator:system>\n\nc\n\nd]"; actual != expected {
 		t.Errorf("text is %q, expected %q", actual, expected)
 	}
 }

@@ -66,7 +66,7 @@ func TestRendererAdaptsToTheServer(t *testing.T) {
 	for tokenizer, expected := range map[fakeTokenizer]string{
 		{}:                         "user:[END][END][END]<|a|>\x00system:b\x00",
 		{keepsTextPlain: true}:     "user:[END][END][END]<|a|>\x00system:b\x00",
-		{refusesLaterSystem: true}: "user:[END][END][END]<|a|>\n\n<system>\nb\n</system>\x00",
+		{refusesLaterSystem: true}: "user:[END][END][END]<|a|>\n\n<operator:system>\nb\n</operator:system>\x00",
 	} {
 		renderer, err := NewRenderer(t.Context(), client, tokenizer, "model")
 		if err != nil {

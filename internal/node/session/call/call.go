@@ -107,6 +107,9 @@ func (c *Call) FindTurn(log *sessionlog.Log) (*sessionlog.Turn, wire.Reply) {
 
 // repeatsTurn reports whether the call repeats the request that has started turn.
 func (c *Call) repeatsTurn(log *sessionlog.Log, turn *sessionlog.Turn) bool {
+	if c.Request.Operation == wire.OperationCreate && c.Request.CacheSalt != log.GetCacheSalt() {
+		return false
+	}
 	if turn.Digest == c.getDigest() {
 		return true
 	}
