@@ -11,6 +11,7 @@ import (
 	"net"
 	"os"
 	"path/filepath"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -127,14 +128,22 @@ func (c *Cluster) StartGateway(configure func(*gateway.Config)) *Gateway {
 	return &Gateway{Gateway: member, URL: "http://" + config.HTTPListener.Addr().String(), Metrics: metrics, Stopped: stopped}
 }
 
-// CrashNodes stops the named nodes at the same time, without a drain.
+// CrashNodes stops the named nodes at the same time, without a drain, and reports their exits as their companions would.
 func (c *Cluster) CrashNodes(names ...string) {
+	client := c.openDirectory()
+	roster, err := client.ReadRoster(c.t.Context())
+	c.checkError(err)
 	var group sync.WaitGroup
 	for _, name := range names {
 		group.Go(c.nodeStops[name])
 		delete(c.nodeStops, name)
 	}
 	group.Wait()
+	for _, member := range roster.Members {
+		if slices.Contains(names, member.Name) {
+			WaitUntil(c.t, "etcd has the exit of "+member.Name, func() bool { return client.MarkExited(c.t.Context(), member) == nil })
+		}
+	}
 }
 
 // WaitForLog waits until a member has logged a JSON line that contains text.
