@@ -46,11 +46,10 @@ func (r *round) sendToSession(ctx context.Context) *wire.Reply {
 }
 
 // locateWithoutHome looks in all other cells for a live session whose home is unavailable, and
-// remembers its cell.
+// remembers its cell. Even a key that names its cell can have been restored from the store into another.
 func (r *round) locateWithoutHome(ctx context.Context) {
 	key, balancer := r.request.Key, r.router.Balancer
-	_, isNamed := cell.ParseKey(key)
-	if isNamed || r.router.locations.Contains(key) || balancer.IsAvailable(r.guessCell(key)) {
+	if r.router.locations.Contains(key) || balancer.IsAvailable(r.guessCell(key)) {
 		return
 	}
 	for _, entry := range r.table.Entries {

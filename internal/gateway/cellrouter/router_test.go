@@ -135,6 +135,34 @@ func (e restoredEnvironment) SendAttempt(_ context.Context, attempt Attempt) *wi
 	return &wire.Reply{Code: wire.CodeNotFound}
 }
 
+// outageEnvironment is a restoredEnvironment whose cell 0 is down.
+type outageEnvironment struct{ restoredEnvironment }
+
+func (e outageEnvironment) CallDirectory(_ context.Context, id wire.CellID, _ wire.DirectoryRequest) wire.DirectoryResult {
+	if id == 1 {
+		return wire.DirectoryResult{Record: e.record}
+	}
+	return wire.DirectoryResult{Err: context.DeadlineExceeded}
+}
+
+func (e outageEnvironment) SendAttempt(ctx context.Context, attempt Attempt) *wire.Reply {
+	if attempt.Cell == 1 {
+		return e.restoredEnvironment.SendAttempt(ctx, attempt)
+	}
+	return &wire.Reply{Code: wire.CodeDirectoryUnavailable}
+}
+
+func TestRestoredSessionIsFoundWithoutTheCellOfItsID(t *testing.T) {
+	cells := New()
+	cells.SetTable(new(cell.Table).WithEntries(cell.Entry{ID: 0, State: cell.Active}, cell.Entry{ID: 1, State: cell.Active}))
+	cells.Balancer.SetHealth(1, router.Health{NodeCount: 3})
+	environment := outageEnvironment{restoredEnvironment{record: wire.Record{UID: 7, Epoch: 1, Owner: 1}}}
+	request := wire.Request{Operation: wire.OperationRead, Key: cell.FormatKey("t/ABCDEFGHIJKLMNOPQRSTUVWXYZ", 0)}
+	if reply := cells.Route(t.Context(), environment, request); reply.Code != wire.CodeOK {
+		t.Errorf("a read gets %q, expected the session of cell 1", reply.Code)
+	}
+}
+
 func TestBoundRequestFindsRestoredSessionWithoutPointer(t *testing.T) {
 	const uid wire.UID = 1<<40 | 7
 	environment := restoredEnvironment{record: wire.Record{UID: uid.DeriveResidency(5 << 40), Epoch: 1, Owner: 1}}
