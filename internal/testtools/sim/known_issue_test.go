@@ -12,7 +12,7 @@ import (
 type knownSeed struct {
 	// toleratedPause, unless 0, expects a pause above the promised limit, and bounds it.
 	toleratedPause time.Duration
-	// violation, unless empty, matches the violation that must end the run.
+	// violation, unless empty, matches the violation that the run must report.
 	violation string
 }
 

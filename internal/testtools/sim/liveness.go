@@ -37,6 +37,7 @@ func (w *world) waitUntil(check string, findProblem func() error) {
 	for err := findProblem(); err != nil; err = findProblem() {
 		if w.now >= deadline {
 			w.failCheck(check, "%v", err)
+			return
 		}
 		w.runFor(pollInterval)
 	}

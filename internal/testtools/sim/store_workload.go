@@ -22,6 +22,7 @@ var storeFaultKinds = []faultKind{
 // RunWithStore is Run for a cluster with a store. Its clients use stored sessions, beside chat that must not notice the store.
 func RunWithStore(seed uint64, trace io.Writer) Result {
 	w := newRandomWorld(seed, trace)
+	w.defersViolations = true
 	w.enableStore(w.drawDuration(100*time.Microsecond, 10*time.Millisecond))
 	w.config.IdleTimeout, w.config.CacheTimeout = time.Hour, time.Second
 	w.config.ResidentTimeout = w.drawDuration(300*time.Millisecond, 4*time.Second)

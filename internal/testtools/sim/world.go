@@ -14,6 +14,7 @@ import (
 	"math"
 	"math/rand/v2"
 	"runtime/debug"
+	"slices"
 	"time"
 
 	"github.com/caldera-inference/tandem/internal/node/telemetry"
@@ -80,6 +81,10 @@ type world struct {
 	faults         faultState
 	workload       workloadState
 	histories      map[wire.UID]*history
+
+	// deferredViolation is the first that has not ended the run; see failCheck.
+	defersViolations  bool
+	deferredViolation *Violation
 }
 
 // Run simulates seed. If trace is not nil, it receives a line for every message,
@@ -104,6 +109,7 @@ func newRandomWorld(seed uint64, trace io.Writer) *world {
 }
 
 func (w *world) runScenario() {
+	w.defersViolations = true
 	w.startCluster()
 	w.startWorkload()
 	w.scheduleFaults()
@@ -127,6 +133,7 @@ func (w *world) execute(script func()) (result Result) {
 	defer func() {
 		switch value := recover().(type) {
 		case nil:
+			result.Violation = w.deferredViolation
 		case *Violation:
 			result.Violation = value
 		default:
@@ -153,10 +160,22 @@ func requireNoError(err error) {
 	}
 }
 
-// failCheck ends the run with a Violation.
+// availabilityChecks concern time and resources. The others concern what clients get, and what the members keep.
+var availabilityChecks = []string{
+	"long pause", "call hangs", "deletion hangs", "no recovery", "no eviction", "drain timeout", "unused blocks", "leak",
+	"planned move repairs", "unnecessary rebuild", "unjustified cancellation", "wrong reply no_capacity",
+	"suspicion without a fault", "failover without a fault",
+}
+
+// failCheck ends the run with a Violation. With defersViolations, one of availabilityChecks counts only
+// if the rest of the run passes all other checks.
 func (w *world) failCheck(check, format string, arguments ...any) {
-	if !w.isTampered() || check == "engine call" || check == "block reference" || check == "livelock" {
+	switch {
+	case w.isTampered() && check != "engine call" && check != "block reference" && check != "livelock":
+	case !w.defersViolations || !slices.Contains(availabilityChecks, check):
 		panic(&Violation{check, w.now, formatText(format, arguments...)})
+	case w.deferredViolation == nil:
+		w.deferredViolation = &Violation{check, w.now, formatText(format, arguments...)}
 	}
 }
 
