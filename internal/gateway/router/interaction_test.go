@@ -83,7 +83,7 @@ func (c *cluster) RunCommand(command transcript.Command) {
 	case "refuse":
 		c.router.Refuse(now, c.call)
 	case "result":
-		result := wire.DirectoryResult{ID: c.directoryIDs[0], Record: parseRecord(command)}
+		result := wire.DirectoryResult{ID: c.directoryIDs[0], Record: parseRecord(command), ResetAge: transcript.GetArgument(command, "reset", time.Duration(0))}
 		if command.HasFlag("timeout") {
 			result.Err = context.DeadlineExceeded
 		}

@@ -231,6 +231,12 @@ func (l *locator) getAbsenceCause(rt *route, result *wire.DirectoryResult) wire.
 
 // answerFromDirectory completes the calls of a session that is absent or failed.
 func (l *locator) answerFromDirectory(rt *route, result *wire.DirectoryResult) {
+	// A reset ends registrations that their nodes can still take to be valid, so a former owner's replies get no
+	// verification (rule 17). Its session must not be deleted or replaced until then. A tick repeats the read.
+	mayHaveOwner := func(call *Call) bool { return call.request.Lifetime.IsStored() && !call.request.KeyIsNew }
+	if result.ResetAge > 0 && result.ResetAge < wire.RegistrationTTL && slices.ContainsFunc(rt.calls, mayHaveOwner) {
+		return
+	}
 	record := result.Record
 	for _, call := range rt.calls {
 		isDelete := call.getOperation() == wire.OperationDelete
