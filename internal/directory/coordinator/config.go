@@ -84,6 +84,7 @@ func New(config Config) (*Coordinator, error) {
 		return nil, err
 	}
 	c := &Coordinator{config: config, identity: identity}
+	c.suspensionLogLimiter.Interval = comparisonInterval
 	c.draining, c.startDrain = context.WithCancel(context.Background())
 	if err := c.normalizeListener("", &c.config.Listen, &c.config.Advertise); err != nil {
 		return nil, err

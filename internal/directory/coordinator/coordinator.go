@@ -19,6 +19,7 @@ import (
 	"go.etcd.io/etcd/client/pkg/v3/types"
 	"go.etcd.io/etcd/server/v3/embed"
 	"go.etcd.io/etcd/server/v3/etcdserver"
+	"golang.org/x/time/rate"
 
 	"github.com/caldera-inference/tandem/internal/member/certs"
 )
@@ -37,8 +38,11 @@ type Coordinator struct {
 	startDrain context.CancelFunc
 	// server is set while the member accepts clients.
 	server atomic.Pointer[etcdserver.EtcdServer]
-	// isSuspended is set while the member differs from its leader, and no majority is on its side.
+	// isSuspended is set until isVerified, and while the member differs from its leader and no majority is on its side.
 	isSuspended atomic.Bool
+	// isVerified reports that a comparison has confirmed the data with which etcd last started.
+	isVerified           bool
+	suspensionLogLimiter rate.Sometimes
 	// restartsQuorum reports that etcd last started from data that had run before, while the others had no quorum.
 	restartsQuorum bool
 }
@@ -150,6 +154,8 @@ func (c *Coordinator) serveClients(ctx context.Context, etcd *embed.Etcd) error 
 		tasks.Go(func() { c.claimLeadership(ctx, etcd.Server, leadershipInterval) })
 	}
 
+	c.isVerified = false
+	c.isSuspended.Store(true)
 	server := c.newClientServer(ctx, etcd.Server)
 	defer server.Stop()
 	defer c.server.Store(nil)

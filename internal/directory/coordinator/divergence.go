@@ -64,8 +64,8 @@ func (c *Coordinator) waitForDivergence(ctx context.Context, etcd *etcdserver.Et
 	}
 }
 
-// checkState returns errDiverged only for a majority that agrees, because the leader may be the
-// damaged member. Without a majority on either side, only the leader's side serves clients.
+// checkState returns errDiverged only for a majority that agrees, because the leader may be the damaged
+// member. Without a majority on either side, only the leader's side serves clients, and only if it has before.
 func (c *Coordinator) checkState(ctx context.Context, etcd *etcdserver.EtcdServer) error {
 	members := etcd.Cluster().Members()
 	leader, self := etcd.Cluster().Member(etcd.Leader()), etcd.Cluster().Member(etcd.MemberID())
@@ -73,13 +73,15 @@ func (c *Coordinator) checkState(ctx context.Context, etcd *etcdserver.EtcdServe
 		return errUnknownLeader
 	}
 	isLeader := leader.ID == self.ID
-	if isLeader {
-		c.isSuspended.Store(false)
-	} else if err := c.compareMembers(ctx, etcd, self, leader); !errors.Is(err, errDifferent) {
-		if err == nil {
-			c.isSuspended.Store(false)
+	if isLeader && c.isVerified {
+		c.resumeService()
+	} else if !isLeader {
+		if err := c.compareMembers(ctx, etcd, self, leader); !errors.Is(err, errDifferent) {
+			if err == nil {
+				c.resumeService()
+			}
+			return err
 		}
-		return err
 	}
 	equal, different := c.compareWithMembers(ctx, etcd, self, members)
 	if len(different) > len(members)/2 {
@@ -87,21 +89,31 @@ func (c *Coordinator) checkState(ctx context.Context, etcd *etcdserver.EtcdServe
 			return errDiverged
 		}
 	}
-	if isLeader {
-		return nil
+	if len(equal) > len(members)/2 || isLeader && c.isVerified {
+		if c.resumeService(); isLeader {
+			return nil
+		}
+		return errDifferent
 	}
-	isSuspended := len(equal) <= len(members)/2
-	if !c.isSuspended.Swap(isSuspended) && isSuspended {
-		c.config.Logger.Error("refusing clients until a majority shows which member is damaged or outdated", "leader", leader.Name, "error", errDifferent)
+	c.isSuspended.Store(true)
+	if len(different) > 0 {
+		c.suspensionLogLimiter.Do(func() {
+			c.config.Logger.Error("refusing clients until a majority shows which member is damaged or outdated", "leader", leader.Name, "error", errDifferent)
+		})
 	}
 	return errDifferent
+}
+
+func (c *Coordinator) resumeService() {
+	c.isVerified = true
+	c.isSuspended.Store(false)
 }
 
 // refuseWhileSuspended is a grpc.UnaryServerInterceptor. Nodes and gateways access records with
 // transactions. Plain reads pass, because the other coordinators need them for their comparisons.
 func (c *Coordinator) refuseWhileSuspended(ctx context.Context, request any, _ *grpc.UnaryServerInfo, handler grpc.UnaryHandler) (any, error) {
 	if _, isTransaction := request.(*pb.TxnRequest); isTransaction && c.isSuspended.Load() {
-		return nil, status.Error(codes.Unavailable, errDifferent.Error())
+		return nil, status.Error(codes.Unavailable, "no majority of the coordinators has confirmed this member's data")
 	}
 	return handler(ctx, request)
 }

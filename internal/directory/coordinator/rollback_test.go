@@ -114,12 +114,17 @@ func TestOnlyMemberRefusesBackupWithoutTimes(t *testing.T) {
 // damageRecord stores a record, and changes it in the database of members[0].
 func damageRecord(t *testing.T, members coordinatortest.Cluster) {
 	applyOperation(t, members[0], clientv3.OpPut("record", "intact value"))
-	members[0].Stop()
-	path := datadir.ToBackendFileName(members[0].Config.DataDirectory)
+	damageDatabase(t, members[0])
+	members[:1].Start()
+}
+
+// damageDatabase stops member, and changes each "intact value" in its database.
+func damageDatabase(t *testing.T, member *coordinatortest.Member) {
+	member.Stop()
+	path := datadir.ToBackendFileName(member.Config.DataDirectory)
 	content, err := os.ReadFile(path)
 	assertNoError(t, err)
 	assertNoError(t, os.WriteFile(path, bytes.ReplaceAll(content, []byte("intact value"), []byte("broken value")), 0o600))
-	members[:1].Start()
 }
 
 func deleteIntactRecord(t *testing.T, member *coordinatortest.Member) {
@@ -192,6 +197,31 @@ func TestMemberWithDamagedGenerationRejoins(t *testing.T) {
 	applyOperation(t, members[0], clientv3.OpPut(wire.RollbackKey, "intact value"))
 	damageRecord(t, members)
 	polling.NewWaiter(20*time.Second)(t, "the damaged member has the majority's generation", func() bool {
+		return members[0].IsReady() && string(applyOperation(t, members[0], clientv3.OpGet(wire.RollbackKey)).Get().Kvs[0].Value) == "intact value"
+	})
+}
+
+// TestUnverifiedMemberRefusesTransactions restarts a quorum of one intact and one damaged member, of which either can become the leader.
+func TestUnverifiedMemberRefusesTransactions(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
+	t.Parallel()
+	members := coordinatortest.NewCluster(t, 3)
+	members.Start()
+	applyOperation(t, members[0], clientv3.OpPut(wire.RollbackKey, "intact value"))
+	for _, member := range members[1:] {
+		applyOperation(t, member, clientv3.OpGet(wire.RollbackKey))
+		member.Stop()
+	}
+	damageDatabase(t, members[0])
+	members[0].Start()
+	members[1].Start()
+	for deadline := time.Now().Add(4 * observationTime); time.Now().Before(deadline); time.Sleep(20 * time.Millisecond) {
+		if members[0].IsReady() || members[1].IsReady() {
+			t.Fatal("a member serves clients, although no other has its data")
+		}
+	}
+	members[2].Start()
+	polling.NewWaiter(time.Minute)(t, "the damaged member has the majority's generation", func() bool {
 		return members[0].IsReady() && string(applyOperation(t, members[0], clientv3.OpGet(wire.RollbackKey)).Get().Kvs[0].Value) == "intact value"
 	})
 }
