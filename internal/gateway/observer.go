@@ -42,6 +42,9 @@ func (o *cellObserver) Run(ctx context.Context, client *directory.Client) {
 	group.Go(func() { o.recordOutages(ctx, client, &validUntil) })
 	group.Go(func() { o.sweeper.run(ctx, client) })
 	group.Go(func() { o.gateway.followRetention(ctx, client, o.cell.ID) })
+	if o.gateway.config.Store != nil {
+		group.Go(func() { o.moveUsageBacklog(ctx, client) })
+	}
 	if o.gateway.keys != nil {
 		group.Go(func() { o.gateway.watchUsage(ctx, client) })
 	}

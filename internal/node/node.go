@@ -106,7 +106,7 @@ func New(config Config) (*Node, error) {
 		drain:     drainState{started: make(chan struct{})},
 	}
 	if config.Store != nil {
-		n.events.usage.StartArchive(config.Store, config.Session.Self.Name)
+		n.events.usage.StartArchive(config.Store, config.Session.Self.Name, config.Directory.AddUsageBacklog)
 	}
 	n.environment = newEnvironment(n)
 	n.host = host.New(config.Session, n.environment)

@@ -3,7 +3,8 @@ package usage
 import (
 	"bytes"
 	"context"
-	"crypto/rand"
+	"crypto/sha256"
+	"encoding/json"
 	"fmt"
 	"log/slog"
 	"path"
@@ -17,7 +18,7 @@ import (
 )
 
 const (
-	// ArchivePrefix starts the keys of the records in the store: usage/2027-01-08/130512-RANDOM.log.gz, with the time of the
+	// ArchivePrefix starts the keys of the records in the store: usage/2027-01-08/130512-HASH.log.gz, with the time of the
 	// first record in UTC.
 	ArchivePrefix = "usage/"
 	keyTimeLayout = "2006-01-02/150405"
@@ -25,15 +26,22 @@ const (
 	uploadInterval = 10 * time.Second
 	// maxArchiveBacklog bounds the lines that wait through an outage of the store, about 200,000. The log has the others.
 	maxArchiveBacklog = 64 << 20
+	// maxHandoverSize bounds the lines of one object that goes to the directory, whose requests are limited to 1.5 MiB.
+	maxHandoverSize = 1 << 20
 	// lateCopyDelay is how long before a period a turn's first record may be if another is within the period.
 	lateCopyDelay   = 24 * time.Hour
 	maxArchiveReads = 32
 )
 
+// PutFunc takes the object with key and data.
+type PutFunc func(ctx context.Context, key string, data []byte) error
+
 // archive uploads the records of one node in batches.
 type archive struct {
 	bucket objectstore.Bucket
 	logger *slog.Logger
+	// putBacklog takes what the bucket has not accepted at the node's exit.
+	putBacklog PutFunc
 
 	// uploadMutex orders the uploads.
 	uploadMutex sync.Mutex
@@ -80,13 +88,10 @@ func (a *archive) upload() (hasMore bool, err error) {
 	if len(lines) == 0 {
 		return false, nil
 	}
-	var compressed bytes.Buffer
-	writer := gzip.NewWriter(&compressed)
-	_, _ = writer.Write(lines) // A bytes.Buffer cannot fail.
-	_ = writer.Close()
+	key, data := encodeObject(startTime, lines)
 	ctx, cancel := context.WithTimeout(context.Background(), uploadInterval)
 	defer cancel()
-	if err := a.bucket.Put(ctx, fmt.Sprintf("%s%s-%s.log.gz", ArchivePrefix, startTime.UTC().Format(keyTimeLayout), rand.Text()), compressed.Bytes()); err != nil {
+	if err := a.bucket.Put(ctx, key, data); err != nil {
 		return true, fmt.Errorf("store usage records: %w", err)
 	}
 	a.mutex.Lock()
@@ -96,6 +101,49 @@ func (a *archive) upload() (hasMore bool, err error) {
 	}
 	a.lines, a.startTime, a.droppedCount = bytes.Clone(a.lines[len(lines):]), nextStartTime, 0
 	return len(a.lines) > 0, nil
+}
+
+// handOver passes the waiting lines to putBacklog, as objects that another member can store.
+func (a *archive) handOver() error {
+	a.mutex.Lock()
+	lines, startTime := a.lines, a.startTime
+	a.mutex.Unlock()
+	for len(lines) > 0 {
+		size := min(len(lines), maxHandoverSize)
+		size += bytes.IndexByte(lines[size-1:], '\n')
+		key, data := encodeObject(startTime, lines[:size])
+		ctx, cancel := context.WithTimeout(context.Background(), uploadInterval)
+		err := a.putBacklog(ctx, key, data)
+		if cancel(); err != nil {
+			return err
+		}
+		lines = lines[size:]
+	}
+	return nil
+}
+
+// encodeObject returns the object for lines, of which none precedes startTime. Equal arguments give the same key.
+func encodeObject(startTime time.Time, lines []byte) (key string, data []byte) {
+	var compressed bytes.Buffer
+	writer := gzip.NewWriter(&compressed)
+	_, _ = writer.Write(lines) // A bytes.Buffer cannot fail.
+	_ = writer.Close()
+	digest := sha256.Sum256(lines)
+	return fmt.Sprintf("%s%s-%x.log.gz", ArchivePrefix, startTime.UTC().Format(keyTimeLayout), digest[:16]), compressed.Bytes()
+}
+
+// EncodeArchive returns an object for the store with the result of ListLines, or nil data if that is empty.
+func (p *Period) EncodeArchive() (key string, data []byte) {
+	lines := p.ListLines()
+	if len(lines) == 0 {
+		return "", nil
+	}
+	var encoded bytes.Buffer
+	encoder := json.NewEncoder(&encoded)
+	for _, line := range lines {
+		_ = encoder.Encode(line) // It was decoded from JSON.
+	}
+	return encodeObject(lines[0].Time, encoded.Bytes())
 }
 
 // ReadArchive adds the records in bucket that can affect the period.

@@ -25,6 +25,24 @@ func (b *failingBucket) Put(ctx context.Context, key string, data []byte) error 
 	return errors.New("timeout")
 }
 
+func TestFlushHandsOverRecordsDuringOutage(t *testing.T) {
+	const recordCount = 10_000
+	bucket, backlog := &failingBucket{Memory: objectstore.NewMemory()}, &failingBucket{Memory: objectstore.NewMemory()}
+	bucket.isDown.Store(true)
+	recorder := NewRecorder(slog.New(slog.DiscardHandler), nil)
+	recorder.StartArchive(bucket, "node-0", backlog.Put)
+	for index := range recordCount {
+		recorder.AddRecord(Record{UID: 1, After: uint64(index), Key: "acme/a"})
+	}
+	var period Period
+	if err := errors.Join(recorder.Flush(), period.ReadArchive(t.Context(), backlog)); err != nil || len(period.ListLines()) != recordCount {
+		t.Errorf("the backlog has %d turns (error %v), expected %d", len(period.ListLines()), err, recordCount)
+	}
+	if backlog.isDown.Store(true); recorder.Flush() == nil {
+		t.Error("Flush succeeds although neither the store nor the backlog has confirmed the records")
+	}
+}
+
 func TestArchiveHasEachTurnOnce(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		bucket := &failingBucket{Memory: objectstore.NewMemory()}
@@ -35,7 +53,7 @@ func TestArchiveHasEachTurnOnce(t *testing.T) {
 			}
 		}
 		recorder := NewRecorder(slog.New(slog.DiscardHandler), nil)
-		recorder.StartArchive(bucket, "node-0")
+		recorder.StartArchive(bucket, "node-0", nil)
 		recorder.AddRecord(Record{UID: 1, Key: "acme/a"})
 		time.Sleep(3 * lateCopyDelay)
 		expectTurns(Period{}, 1)

@@ -6,6 +6,7 @@ package usage
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"log/slog"
 	"sync"
@@ -82,9 +83,10 @@ func NewRecorder(logger *slog.Logger, registerer prometheus.Registerer) *Recorde
 	}
 }
 
-// StartArchive also writes the records of the member to bucket. It must precede AddRecord.
-func (r *Recorder) StartArchive(bucket objectstore.Bucket, memberName string) {
-	r.archive = &archive{bucket: bucket, logger: slog.New(r.handler)}
+// StartArchive also writes the records of the member to bucket. It must precede AddRecord. If bucket fails in
+// Flush, putBacklog gets the remaining objects.
+func (r *Recorder) StartArchive(bucket objectstore.Bucket, memberName string, putBacklog PutFunc) {
+	r.archive = &archive{bucket: bucket, logger: slog.New(r.handler), putBacklog: putBacklog}
 	r.archiveHandler = slog.New(slog.NewJSONHandler(r.archive, nil)).With("member", memberName).Handler()
 }
 
@@ -128,13 +130,25 @@ func (r *Recorder) AddRecord(record Record) {
 // IsFull reports whether the member must start no further turn, whose record could not be dropped.
 func (r *Recorder) IsFull() bool { return r.unwrittenCount.Load() >= MaxUnwrittenCount }
 
-// Flush waits until the queued records are in the store and the log, for at most uploadInterval and flushTimeout.
-func (r *Recorder) Flush() error {
-	if r.archive != nil {
-		if _, err := r.archive.upload(); err != nil {
-			r.archive.logger.Error("the store lacks usage records, which are only in this log", "error", err)
-		}
+// Flush waits until the queued records are in the log, and in the store or its backlog. Each request has a timeout.
+func (r *Recorder) Flush() error { return errors.Join(r.flushArchive(), r.flushLog()) }
+
+func (r *Recorder) flushArchive() error {
+	if r.archive == nil {
+		return nil
 	}
+	_, uploadError := r.archive.upload()
+	if uploadError == nil {
+		return nil
+	}
+	if err := r.archive.handOver(); err != nil {
+		return fmt.Errorf("usage records are only in this log: %w; hand them over to the directory: %w", uploadError, err)
+	}
+	r.archive.logger.Warn("a gateway will store the remaining usage records", "error", uploadError)
+	return nil
+}
+
+func (r *Recorder) flushLog() error {
 	r.mutex.Lock()
 	written := r.written
 	r.mutex.Unlock()

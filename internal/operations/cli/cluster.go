@@ -37,7 +37,7 @@ Stored sessions are kept in DIR/store, and outlive the cluster. --store= turns t
 	settings := addClusterFlags(set)
 	command.RunE = func(command *cobra.Command, _ []string) error {
 		if !set.Changed("store") {
-			if err := set.Set("store", filepath.Join(*directory, "store")); err != nil {
+			if err := set.Set("store", filepath.Join(*directory, localStoreName)); err != nil {
 				return err
 			}
 		}
@@ -52,6 +52,13 @@ Stored sessions are kept in DIR/store, and outlive the cluster. --store= turns t
 		if len(options.Upstreams) > 0 {
 			command.PrintErrf("Waiting for the upstream servers. The nodes' logs in %s name any that is not ready.\n", *directory)
 		}
+		saveUsage := func() {
+			if err := preserveUsage(*directory, set.Lookup("store").Value.String()); err != nil {
+				command.PrintErrf("Warning: the usage records in the logs were not all copied: %v\n", err)
+			}
+		}
+		saveUsage() // The previous launcher may have been killed.
+		defer saveUsage()
 		ctx, stop := notifyOnTermination(command.Context())
 		defer stop()
 		return runCluster(ctx, options, set.Changed("api-keys"), command.OutOrStdout())

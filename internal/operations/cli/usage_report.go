@@ -90,6 +90,11 @@ func readUsagePath(command *cobra.Command, period *usage.Period, path string) er
 	if err != nil {
 		return readUsageFile(command, period, path)
 	}
+	if _, err := os.Stat(filepath.Join(path, localStoreName, usage.ArchivePrefix)); err == nil { // It is the directory of a local cluster.
+		if err := readUsageArchive(command.Context(), period, filepath.Join(path, localStoreName)); err != nil {
+			return err
+		}
+	}
 	for _, entry := range entries {
 		if !strings.Contains(entry.Name(), ".log") {
 			continue
