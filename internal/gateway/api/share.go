@@ -2,13 +2,12 @@ package api
 
 import (
 	"fmt"
-	"math"
 	"runtime"
 	"sync"
-	"syscall"
 
 	"golang.org/x/sync/semaphore"
 
+	"github.com/caldera-inference/tandem/internal/gateway/httpstream"
 	"github.com/caldera-inference/tandem/internal/member/tenant"
 	"github.com/caldera-inference/tandem/internal/protocol/wire"
 )
@@ -21,6 +20,8 @@ const (
 	// One tenant alone can have half of the body and output memory and 7/8 of the connections.
 	bodyMemoryRatio = 1
 	connectionRatio = 7
+	// One part in unsharedConnectionDivisor of the connections is left for refusals and health checks.
+	unsharedConnectionDivisor = 16
 	// maxTenantProcessors limits a tenant's CPU slots, which are otherwise a quarter of
 	// the cores. All tenants together have twice as many.
 	maxTenantProcessors = 4
@@ -99,12 +100,11 @@ type share struct {
 }
 
 func newShareTable() *shareTable {
-	var descriptors syscall.Rlimit
-	_ = syscall.Getrlimit(syscall.RLIMIT_NOFILE, &descriptors) // It fails only for invalid arguments.
+	connectionCount := httpstream.GetConnectionLimit()
 	return &shareTable{
 		bodyMemory:     sharedPool{ratio: bodyMemoryRatio, free: bodyMemorySize},
 		outputMemory:   sharedPool{ratio: bodyMemoryRatio, free: getOutputMemorySize()},
-		connections:    sharedPool{ratio: connectionRatio, free: int64(min(descriptors.Cur, math.MaxInt32))},
+		connections:    sharedPool{ratio: connectionRatio, free: connectionCount - connectionCount/unsharedConnectionDivisor},
 		processorSlots: make(chan struct{}, 2*min(max(runtime.GOMAXPROCS(0)/4, 1), maxTenantProcessors)),
 		shares:         map[string]*share{},
 	}

@@ -4,12 +4,14 @@ import (
 	"bytes"
 	"crypto/tls"
 	"errors"
+	"math"
 	"net"
 	"runtime"
 	"slices"
 	"sync"
 	"sync/atomic"
 	"syscall"
+	"time"
 
 	"github.com/caldera-inference/tandem/internal/member/socket"
 )
@@ -21,6 +23,21 @@ const sendBufferSize = 64 << 10
 // lacks CPU, a burst of requests then waits in the kernel's queue, and not in front of the streams' frames.
 const acceptBatchSize = 4
 
+// One part in reserveDivisor of the process's file descriptors, and at least minReservedDescriptors, are kept from clients.
+// The connections to members, the admin listener, the store and the key file need them.
+const reserveDivisor, minReservedDescriptors = 8, 64
+
+// fullListenerInterval is the period at which a listener at its limit looks for a free descriptor.
+const fullListenerInterval = 10 * time.Millisecond
+
+// GetConnectionLimit returns how many connections of clients a Server keeps open at once. Further ones wait in the kernel.
+func GetConnectionLimit() int64 {
+	var descriptors syscall.Rlimit
+	_ = syscall.Getrlimit(syscall.RLIMIT_NOFILE, &descriptors) // It fails only for invalid arguments.
+	count := int64(min(descriptors.Cur, math.MaxInt32))
+	return max(count-max(count/reserveDivisor, minReservedDescriptors), count/2)
+}
+
 // listener yields new connections and those that streams have returned.
 type listener struct {
 	net.Listener
@@ -28,6 +45,9 @@ type listener struct {
 	results   chan acceptResult
 	closed    chan struct{}
 	closeOnce sync.Once
+	// openCount counts the accepted connections that have not been closed, of at most maxOpenCount.
+	openCount    atomic.Int64
+	maxOpenCount int64
 }
 
 type acceptResult struct {
@@ -41,16 +61,24 @@ func newListener(inner net.Listener, tlsConfig *tls.Config) *listener {
 		tlsConfig = tlsConfig.Clone()
 		tlsConfig.NextProtos = []string{"http/1.1"}
 	}
-	return &listener{Listener: inner, tlsConfig: tlsConfig, results: make(chan acceptResult), closed: make(chan struct{})}
+	return &listener{Listener: inner, tlsConfig: tlsConfig, results: make(chan acceptResult), closed: make(chan struct{}), maxOpenCount: GetConnectionLimit()}
 }
 
 // acceptConnections passes errors on too: net/http backs off after a temporary
 // one, and closes the listener after any other. It calls freeDescriptors when the
-// process has none left.
+// clients have used their part of the descriptors, or the process has none left.
 func (l *listener) acceptConnections(freeDescriptors func()) {
 	for count := 1; ; count++ {
 		if count%acceptBatchSize == 0 {
 			runtime.Gosched()
+		}
+		for l.openCount.Load() >= l.maxOpenCount {
+			freeDescriptors()
+			select {
+			case <-time.After(fullListenerInterval):
+			case <-l.closed:
+				return
+			}
 		}
 		conn, err := l.Listener.Accept()
 		if err == nil {
@@ -68,7 +96,8 @@ func (l *listener) wrapConnection(conn net.Conn) net.Conn {
 	if tcpConn, isTCP := conn.(*net.TCPConn); isTCP {
 		_ = tcpConn.SetWriteBuffer(sendBufferSize) // The first read reports a broken connection.
 	}
-	client := &clientSocket{Conn: conn, buffered: socket.NewBufferedConn(conn)}
+	l.openCount.Add(1)
+	client := &clientSocket{Conn: conn, buffered: socket.NewBufferedConn(conn), openCount: &l.openCount}
 	client.buffered.Conn = stallTimeoutConn{conn}
 	if l.tlsConfig != nil {
 		return tls.Server(client, l.tlsConfig)
@@ -111,6 +140,17 @@ type clientSocket struct {
 	net.Conn
 	buffered  *socket.BufferedConn
 	streaming atomic.Bool
+	isClosed  atomic.Bool
+	// openCount is that of the listener.
+	openCount *atomic.Int64
+}
+
+func (c *clientSocket) Close() error {
+	err := c.Conn.Close()
+	if !c.isClosed.Swap(true) {
+		c.openCount.Add(-1)
+	}
+	return err
 }
 
 // Read does not wake the runtime's monitor thread, unlike that of c.Conn.

@@ -364,6 +364,39 @@ func TestIdleConnectionsYieldTheirDescriptors(t *testing.T) {
 	streaming.expectBody("running")
 }
 
+func TestListenerLeavesDescriptorsToTheProcess(t *testing.T) {
+	limited := newListener(listenOnLoopback(t), nil)
+	limited.maxOpenCount = 2
+	isFull, stopped := make(chan struct{}, 1), make(chan struct{})
+	go func() {
+		defer close(stopped)
+		limited.acceptConnections(func() {
+			select {
+			case isFull <- struct{}{}:
+			default:
+			}
+		})
+	}()
+	defer func() { limited.Close(); <-stopped }()
+	for range 3 {
+		conn, err := net.Dial("tcp", limited.Addr().String())
+		if err != nil {
+			t.Fatal(err)
+		}
+		defer conn.Close()
+	}
+	first, second := <-limited.results, <-limited.results
+	defer second.conn.Close()
+	select {
+	case <-isFull:
+	case third := <-limited.results:
+		third.conn.Close()
+		t.Fatal("the listener has accepted 3 connections, expected its limit of 2")
+	}
+	first.conn.Close()
+	(<-limited.results).conn.Close()
+}
+
 func TestOnlyASlowStreamHasAGoroutine(t *testing.T) {
 	const phaseDuration, fastGap, slowGap = 3 * time.Second, 25 * time.Millisecond, 600 * time.Millisecond
 	gaps := []time.Duration{fastGap, slowGap, fastGap, slowGap}
