@@ -39,6 +39,9 @@ import (
 // shutdownTimeout is the time that clients get to take their last event.
 const shutdownTimeout = 2 * time.Second
 
+// maxStartDelay limits how long a starting gateway's first requests wait for the list of members.
+const maxStartDelay = time.Second
+
 // Config holds a Gateway's settings.
 type Config struct {
 	// Self describes the gateway in the membership. New sets its Kind.
@@ -119,6 +122,9 @@ type Gateway struct {
 	// renamed is closed once HandOver has set renamedSelf.
 	renamed     chan struct{}
 	renamedSelf wire.Member
+	// membersKnown is closed by the first call of setMembers.
+	membersKnown chan struct{}
+	membersOnce  sync.Once
 }
 
 // New returns a Gateway. If it succeeds, the caller must call Run, which closes
@@ -137,6 +143,7 @@ func New(config Config) (*Gateway, error) {
 	config.Self.Kind, config.Self.IdleTimeout = wire.KindGateway, config.IdleTimeout
 	g := &Gateway{config: config, keys: keys, ledger: tenant.NewLedger(config.Self.ID), drainStarted: make(chan struct{})}
 	g.renamed, g.retention = make(chan struct{}), retention.NewTracker(config.IdleTimeout)
+	g.membersKnown = make(chan struct{})
 	g.origins, err = newOriginPolicy(config.AllowedOrigins, keys != nil)
 	if err != nil {
 		return nil, err
@@ -203,6 +210,11 @@ func (g *Gateway) Run(ctx context.Context) error {
 	var serveError error
 	group.Go(func() {
 		defer stopServing()
+		select { // Answers depend on the nodes' models.
+		case <-g.membersKnown:
+		case <-time.After(maxStartDelay):
+		case <-serving.Done():
+		}
 		if err := g.server.Serve(g.newHandler()); err != nil {
 			serveError = fmt.Errorf("serve HTTP on %s: %w", g.config.HTTPListener.Addr(), err)
 		}
@@ -249,4 +261,5 @@ func (g *Gateway) setMembers(members []*wire.Member, largestCount int) {
 	g.retention.SetMembers(members)
 	g.observeStoreMembers(members)
 	g.ledger.SetMemberCount(largestCount)
+	g.membersOnce.Do(func() { close(g.membersKnown) })
 }

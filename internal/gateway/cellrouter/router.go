@@ -85,7 +85,7 @@ func (r *Router) GetTable() *cell.Table { return r.table.Load() }
 // with it. It skips excludedCells, whose own answers are more recent than their Health.
 func (r *Router) IsModelUnknown(model string, excludedCells ...wire.CellID) bool {
 	table := r.GetTable()
-	return !table.IsUnconfirmed && !slices.ContainsFunc(table.Entries, func(entry cell.Entry) bool {
+	return len(table.Entries) > 0 && !table.IsUnconfirmed && !slices.ContainsFunc(table.Entries, func(entry cell.Entry) bool {
 		state := r.Balancer.copyState(entry.ID)
 		return !slices.Contains(excludedCells, entry.ID) && state.getFitness(model) != lacksModel
 	})
