@@ -19,7 +19,7 @@ func TestContextQuota(t *testing.T) {
 	t.Parallel()
 	text := strings.Repeat("word", 20_000)
 	var tenants []string
-	for _, name := range []string{"sessions", "chat", "responses", "long", "log", "shared"} {
+	for _, name := range []string{"sessions", "chat", "responses", "long", "log", "shared", "logprobs"} {
 		tenants = append(tenants, name+" context-bytes=1M")
 	}
 	setMemory := func(config *nodeconfig.Config) { config.MemoryBytes = 1 << 30 } // for the max_tokens of the tenant "long"
@@ -41,7 +41,7 @@ func TestContextQuota(t *testing.T) {
 		client.startTurn("idle", 2, 1).expectStatus(200).readBody()
 		client.sendRequest("DELETE /v1/sessions/idle", "").expectStatus(204)
 		for range 5 {
-			createLarge("running", 100_000).expectStatus(200)
+			createLarge("running", 12_000).expectStatus(200)
 			createLarge("excess", 1).expectRefusal(429, "quota_exceeded")
 			client.sendRequest("DELETE /v1/sessions/running", "").expectStatus(204)
 		}
@@ -95,10 +95,24 @@ func TestContextQuota(t *testing.T) {
 	})
 
 	runAsTenant("long", func(_ *testing.T, client testClient) {
-		for index := range 5 {
-			client.createSession(fmt.Sprint(index), 500_000).expectStatus(200)
+		client.createSession("excess", 500_000).expectRefusal(429, "quota_exceeded")
+		client.sendRequest("POST /v1/responses", `{"model":"fake-agent","input":"Hello","ignore_eos":true,"max_output_tokens":100000}`).expectStatus(429)
+		client.createSession("running", 30_000).expectStatus(200)
+		client.createSession("excess", 30_000).expectRefusal(429, "quota_exceeded")
+		for range 5 {
 			client.sendRequest("POST /v1/responses", `{"model":"fake-agent","input":"Hello"}`).expectStatus(200)
 		}
+	})
+
+	runAsTenant("logprobs", func(t *testing.T, client testClient) {
+		// Each of the 21 log probabilities of a token takes at least 9 bytes.
+		const tokenCount, minResponseSize = 100, 100 * 21 * 9
+		body := fmt.Sprintf(`{"model":"fake","input":"a","max_output_tokens":%d,"top_logprobs":20,"include":["message.output_text.logprobs"]}`, tokenCount)
+		client.sendRequest("POST /v1/responses", body).expectStatus(200).readBody()
+		gatewaytest.WaitUntil(t, "the finished response counts with its log probabilities", func() bool {
+			remainingBytes, _ := strconv.Atoi(client.sendRequest("GET /v1/models", "").Header.Get("X-Ratelimit-Remaining-Context-Bytes"))
+			return remainingBytes < 1<<20-minResponseSize && remainingBytes > 1<<20-2*minResponseSize
+		})
 	})
 
 	runAsTenant("log", func(t *testing.T, client testClient) {

@@ -1,6 +1,7 @@
 package api
 
 import (
+	"cmp"
 	"context"
 	"net/http"
 	"strconv"
@@ -15,7 +16,7 @@ const (
 
 	// Only nodes have a tokenizer, so a turn is charged an estimate until its reply.
 	inputBytesPerToken = 4
-	logBytesPerToken   = 24
+	logBytesPerToken   = wire.LogBytesPerToken
 	turnOverheadBytes  = 2048
 )
 
@@ -27,16 +28,28 @@ func (s *Service) estimateContextBytes(operation *wire.Request) int64 {
 			blockBytes = max(blockBytes, bytesPerToken)
 		}
 	}
-	return estimateTokenCount(operation)*blockBytes + estimateLogBytes(operation)
+	// The requests of a burst must not all get the same remainder of the quota, so this includes what the node will reserve.
+	model := s.GetModel(operation.Model)
+	contextLimit := uint64(cmp.Or(model.MaxContextTokens, maxContextTokens))
+	outputCount := int(min(cmp.Or(operation.MaxTokens, contextLimit), contextLimit))
+	if operation.HasUpperBound(model.IsEndless) {
+		outputCount = max(min(outputCount, wire.GrowthHorizon), wire.CountForcedTokens(operation.Features, operation.MinTokens, outputCount))
+	}
+	return (estimateInputTokens(operation)+int64(outputCount))*blockBytes + estimateTurnBytes(operation, outputCount)
 }
 
-func estimateTokenCount(operation *wire.Request) int64 {
-	return int64((len(operation.Input)+len(operation.Parameters))/inputBytesPerToken) + int64(min(operation.MaxTokens, wire.ChargeHorizon))
+func estimateInputTokens(operation *wire.Request) int64 {
+	return int64((len(operation.Input) + len(operation.Parameters)) / inputBytesPerToken)
 }
 
+// estimateLogBytes returns what operation is likely to add to the store.
 func estimateLogBytes(operation *wire.Request) int64 {
+	return estimateTurnBytes(operation, int(min(operation.MaxTokens, wire.ChargeHorizon)))
+}
+
+func estimateTurnBytes(operation *wire.Request, outputCount int) int64 {
 	requestSize := len(operation.Input) + len(operation.Parameters) + len(operation.Source) + len(operation.Metadata)
-	return estimateTokenCount(operation)*logBytesPerToken + int64(requestSize) + turnOverheadBytes
+	return estimateInputTokens(operation)*logBytesPerToken + int64(outputCount*wire.GetLogBytesPerToken(operation.Features)) + int64(requestSize) + turnOverheadBytes
 }
 
 func addsStoredTurn(operation *wire.Request) bool {

@@ -161,7 +161,7 @@ func (c *Context) GetGrowthBytes() int64 {
 }
 
 func (c *Context) getReserveBytes() int64 {
-	return c.manager.settings.GetGrowthBytes(c.log.CountRemainingTokens(), c.log.IsRunning() && c.log.GetLastTurn().IsReserved)
+	return c.manager.settings.GetGrowthBytes(c.log.CountRemainingTokens(), c.log.IsRunning() && c.log.GetLastTurn().IsReserved, c.log.GetFeatures())
 }
 
 // getTurnBytes returns the memory of the running turn besides its log, as if it shared no block.

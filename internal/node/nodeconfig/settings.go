@@ -5,6 +5,7 @@ import (
 	"math"
 	"time"
 
+	"github.com/caldera-inference/tandem/engine"
 	"github.com/caldera-inference/tandem/engine/cachelayout"
 	"github.com/caldera-inference/tandem/internal/node/restorelimit"
 	"github.com/caldera-inference/tandem/internal/protocol/transfer"
@@ -16,10 +17,10 @@ const (
 	BatchInterval = 250 * time.Millisecond
 	// SessionOverhead is what a session's structures count against its tenant's quota.
 	SessionOverhead = 1536
-	// LogBytesPerToken estimates what a generated token adds to a log and its indexes.
-	LogBytesPerToken = 24
-	// GrowthHorizon is the number of a turn's next tokens for which memory is reserved, without wire.Turn.IsReserved.
-	GrowthHorizon = 8192
+	// LogBytesPerToken is wire.LogBytesPerToken.
+	LogBytesPerToken = wire.LogBytesPerToken
+	// GrowthHorizon is wire.GrowthHorizon.
+	GrowthHorizon = wire.GrowthHorizon
 	// ReservedSnapshots are those of a running turn on one node: the latest, and the one being saved or copied.
 	ReservedSnapshots = 2
 
@@ -82,17 +83,24 @@ func (s *Settings) GetSessionBytes() int64 {
 	return sessionHeapBytes + stateCopyCount*int64(s.Engine.StateSize)
 }
 
-// GetGrowthBytes returns the memory to reserve for a turn that may generate tokenCount more tokens.
-// isReserved is its wire.Turn.IsReserved.
-func (s *Settings) GetGrowthBytes(tokenCount int, isReserved bool) int64 {
-	if !isReserved {
-		tokenCount = min(tokenCount, GrowthHorizon)
+// CountReservedTokens returns for how many of a turn's tokenCount further tokens memory is reserved. isReserved is its
+// wire.Turn.IsReserved.
+func CountReservedTokens(tokenCount int, isReserved bool) int {
+	if isReserved {
+		return tokenCount
 	}
+	return min(tokenCount, GrowthHorizon)
+}
+
+// GetGrowthBytes returns the memory to reserve for a turn that may generate tokenCount more tokens.
+// isReserved and features are those of its wire.Turn.
+func (s *Settings) GetGrowthBytes(tokenCount int, isReserved bool, features engine.Features) int64 {
+	tokenCount = CountReservedTokens(tokenCount, isReserved)
 	blockCount := s.CountCoveringBlocks(tokenCount)
 	if tokenCount > 0 {
 		blockCount += ReservedSnapshots * s.CountMaxSnapshotBlocks()
 	}
-	return s.GetBlockBytes(blockCount) + int64(tokenCount)*LogBytesPerToken
+	return s.GetBlockBytes(blockCount) + int64(tokenCount)*int64(wire.GetLogBytesPerToken(features))
 }
 
 // CountTurnTokens returns the context that a turn reaches with turnBlocks, which include its present and reserved snapshots.
@@ -101,9 +109,10 @@ func (s *Settings) CountTurnTokens(turnBlocks int) int {
 }
 
 // GetLogGrowthBytes returns the part of a result of GetGrowthBytes that is not for blocks.
-func (s *Settings) GetLogGrowthBytes(growthBytes int64) int64 {
+func (s *Settings) GetLogGrowthBytes(growthBytes int64, features engine.Features) int64 {
+	logBytes := float64(wire.GetLogBytesPerToken(features))
 	growthBytes = max(growthBytes-ReservedSnapshots*s.GetSnapshotBytes(), 0)
-	return int64(float64(growthBytes) * LogBytesPerToken / (s.GetBytesPerToken() + LogBytesPerToken))
+	return int64(float64(growthBytes) * logBytes / (s.GetBytesPerToken() + logBytes))
 }
 
 // GetCopyDelay returns the time by which the copy of tokenCount input tokens outlasts their prefill at rates, on

@@ -112,7 +112,7 @@ func (s *Session) computeUsage() (usage admission.Usage) {
 	}
 	usage.IsLogOnly = s.log.IsLogOnly()
 	if s.omitsBlocks() {
-		usage.GrowthBytes = n.Settings.GetLogGrowthBytes(usage.GrowthBytes)
+		usage.GrowthBytes = n.Settings.GetLogGrowthBytes(usage.GrowthBytes, s.log.GetFeatures())
 	}
 	setPeer := func(index int, id wire.MemberID) {
 		usage.Peers[index] = admission.Peer{ID: id, Domain: n.Peers.GetDomain(n.Peers.GetPeer(id))}

@@ -38,7 +38,7 @@ func newNode(config *Config, settings *nodeconfig.Settings, peers *placement.Pee
 	n.contextBytes = settings.GetContextBytes(config.ContextTokens)
 	n.owned = admission.Usage{
 		Role: wire.RoleOwner, Streams: 1, Blocks: max(settings.CountFittingBlocks(n.contextBytes), 1), IsLogOnly: config.IsLogOnly,
-		LogBytes: settings.GetSessionBytes() + int64(config.ContextTokens)*logBytesPerInputToken, GrowthBytes: settings.GetGrowthBytes(config.OutputTokens, true),
+		LogBytes: settings.GetSessionBytes() + int64(config.ContextTokens)*logBytesPerInputToken, GrowthBytes: settings.GetGrowthBytes(config.OutputTokens, true, 0),
 	}
 	n.owned.TurnBlocks = n.owned.Blocks + settings.CountFittingBlocks(n.owned.GrowthBytes)
 	return n
@@ -54,7 +54,7 @@ func (n *node) addStream() wire.Resource {
 	backed := n.owned
 	backed.Role = wire.RoleBuddy
 	if turn := n.describeTurn(); n.config.IsLogOnly {
-		backed.GrowthBytes = n.settings.GetLogGrowthBytes(backed.GrowthBytes)
+		backed.GrowthBytes = n.settings.GetLogGrowthBytes(backed.GrowthBytes, 0)
 	} else {
 		backed.Restore = n.settings.Restore.ComputeCost(&turn)
 	}

@@ -263,6 +263,12 @@ func (l *Log) addStoredCount(turn *Turn, change int) {
 // GetIdleTimeout returns the wire.Turn.IdleTimeout of the last turn.
 func (l *Log) GetIdleTimeout() time.Duration { return l.idleTimeout }
 
+// GetFeatures returns the wire.Turn.Features of the last turn.
+func (l *Log) GetFeatures() engine.Features { return l.features }
+
+// GetMinTokens returns the wire.Turn.MinTokens of the last turn.
+func (l *Log) GetMinTokens() int { return l.minTokens }
+
 // GetCacheSalt returns the wire.Turn.CacheSalt of the first turn.
 func (l *Log) GetCacheSalt() wire.CacheSalt { return l.cacheSalt }
 

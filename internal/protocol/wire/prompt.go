@@ -17,3 +17,9 @@ func (f PromptForm) IsRaw() bool { return f >= PromptText }
 // AllowsLargeTokenLimit reports whether MaxTokens may exceed the context of a model that ends its
 // turns. That holds for a conversation and a text completion, whose clients send a fixed, large limit.
 func (r *Request) AllowsLargeTokenLimit() bool { return r.IsConversation || r.PromptForm != 0 }
+
+// HasUpperBound reports whether the turn is likely to end well before MaxTokens. isEndless reports that its model never
+// ends a turn.
+func (r *Request) HasUpperBound(isEndless bool) bool {
+	return r.MaxTokens == 0 || r.AllowsLargeTokenLimit() && !isEndless
+}

@@ -6,7 +6,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/caldera-inference/tandem/engine"
 	"github.com/caldera-inference/tandem/internal/node/nodeconfig"
 	"github.com/caldera-inference/tandem/internal/protocol/sessionlog"
 	"github.com/caldera-inference/tandem/internal/protocol/wire"
@@ -19,8 +18,6 @@ const (
 	// templateSlack is the end of a turn's input that its continuation may render differently,
 	// such as the marker that opens the assistant's answer.
 	templateSlack = 16
-	// logprobBytesPerToken estimates the size of a token's wire.Logprobs with all alternatives.
-	logprobBytesPerToken = 16 * (1 + engine.MaxTopLogprobs)
 )
 
 // CheckContinuation returns the zero value if the rendered call can add a turn to the session with
@@ -105,7 +102,7 @@ func (c *Call) limitTurn(log *sessionlog.Log, turn *wire.Turn, newTokenCount int
 	remainingCount := max(limit-contextTokens, 1)
 	turn.MaxTokens = cmp.Or(int(min(c.Request.MaxTokens, math.MaxInt32)), remainingCount)
 	isEndless := slices.Contains(info.EndlessModels, turn.Model)
-	isUpperBound := c.Request.MaxTokens == 0 || (c.Request.AllowsLargeTokenLimit() && !isEndless)
+	isUpperBound := c.Request.HasUpperBound(isEndless)
 	if isUpperBound {
 		turn.MaxTokens = min(turn.MaxTokens, remainingCount)
 	}
@@ -123,8 +120,9 @@ func (c *Call) limitTurn(log *sessionlog.Log, turn *wire.Turn, newTokenCount int
 	if float64(logSize) > settings.Budget.Rate*maxLogTransfer.Seconds() {
 		return c.recordPermanentRefusal(wire.ResourceLink)
 	}
-	tokenBytes := settings.GetBytesPerToken() + nodeconfig.LogBytesPerToken
-	fittingCount := int(float64(c.rendered.memoryLimit-nodeconfig.ReservedSnapshots*settings.GetSnapshotBytes())/tokenBytes) - contextTokens
+	contextBytes := float64(contextTokens) * (settings.GetBytesPerToken() + nodeconfig.LogBytesPerToken)
+	freeBytes := float64(c.rendered.memoryLimit-nodeconfig.ReservedSnapshots*settings.GetSnapshotBytes()) - contextBytes
+	fittingCount := int(freeBytes / (settings.GetBytesPerToken() + float64(wire.GetLogBytesPerToken(turn.Features))))
 	if fittingCount < 1 || (fittingCount < turn.MaxTokens && isEndless) {
 		return c.recordPermanentRefusal(wire.ResourceMemory)
 	}
@@ -139,11 +137,7 @@ func (c *Call) estimateOutputSize(log *sessionlog.Log, turn *wire.Turn) int {
 	if log.CountTurns() == 0 || (c.Request.MaxTokens == 0 && c.Request.Nonce == 0) {
 		return 0
 	}
-	tokenSize := nodeconfig.LogBytesPerToken
-	if turn.Features.Contains(engine.FeatureLogprobs) {
-		tokenSize += logprobBytesPerToken
-	}
-	return min(turn.MaxTokens*tokenSize, sessionlog.SizeLimit/2)
+	return min(turn.MaxTokens*wire.GetLogBytesPerToken(turn.Features), sessionlog.SizeLimit/2)
 }
 
 func getEntrySize(turn *wire.Turn) int {
@@ -152,5 +146,5 @@ func getEntrySize(turn *wire.Turn) int {
 
 func computeGrowthBytes(settings *nodeconfig.Settings, turn *wire.Turn) int64 {
 	blockBytes := settings.GetBlockBytes(settings.CountBlocks(len(turn.Context.Suffix) / wire.TokenSize))
-	return blockBytes + int64(getEntrySize(turn)+len(turn.Context.Suffix)) + settings.GetGrowthBytes(turn.MaxTokens, turn.IsReserved)
+	return blockBytes + int64(getEntrySize(turn)+len(turn.Context.Suffix)) + settings.GetGrowthBytes(turn.MaxTokens, turn.IsReserved, turn.Features)
 }
