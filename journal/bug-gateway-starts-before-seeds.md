@@ -23,3 +23,7 @@ A review of that fix found the same wrong answers after a restore to a snapshot 
 **Cost.** If such a cluster is restored, new gateways refuse new client IDs until the seeds are taken out of their flags, or `tandem cell repair --only-cell` has run.
 
 **Tests.** `TestRestoredTableOfOneCellIsUnconfirmed` failed without the fix. `TestIntactTableOfOneCellNeedsNoSeed` covers the shrunken cluster.
+
+## A gateway without seeds
+
+`gateway_without_seeds` reproduces the first symptom. A gateway keeps no state, so an emptied etcd that is its only source looks exactly like a new cluster's. The evidence has to come from elsewhere: the store could hold the list of cells, or the other cells' coordinators could write it back. Neither is built. The first needs a store, and the second leaves the time until those coordinators are up.

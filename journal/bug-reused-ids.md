@@ -15,3 +15,12 @@
 **What remains.** A request without `uid` carries nothing that tells two sessions apart, so it applies to the one that has the ID when it arrives. Gateways of the previous release ignore the parameter.
 
 **Tests.** `TestRequestsDoNotReachLaterSession`, `TestBoundClientDoesNotReachLaterSession`, `TestCreateDuringDeleteNeedsQuota`, `TestStreamResumesOnlyItsSession`, and the router's transcript `reused-keys`.
+
+## Requests without `uid`
+
+No complete fix exists while an ID can be used again at once: a delete that a proxy has delayed has the same bytes as one that the next session's client sends. Two partial ones were considered and not built.
+
+- A gateway could drop a request whose client has already closed its connection. That covers a frozen gateway, but no proxy, and it would drop the delete of a client that does not wait for the answer.
+- A deleted ID could stay blocked for longer than any delay. No such bound exists, and the API promises that a delete frees the ID.
+
+`delayed_delete_without_uid` shows the bug, and passes with `?uid=`.

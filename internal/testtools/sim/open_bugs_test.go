@@ -70,6 +70,31 @@ func TestRareRolloutSeeds(t *testing.T) {
 	})
 }
 
+// TestTwoFailuresAfterAnEarlierOne crashes two nodes 10 s after a third, while idle sessions still wait for their third voter.
+func TestTwoFailuresAfterAnEarlierOne(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
+	t.Parallel()
+	w := newSpaciousWorld(0, 6)
+	w.mode, w.config.LinkGbps = modeMultiple, 0.01
+	requireKnownViolation(t, w, "^idle session lost ", func() {
+		w.startCluster()
+		for index := range 300 {
+			w.startCallAt(w.gateways[0], wire.Request{Operation: wire.OperationCreate, Key: formatIdleKey(index), Model: fake.Model, MaxTokens: 1, Source: make([]byte, 40_000)})
+			w.runFor(500 * time.Millisecond)
+		}
+		w.crashNodes(w.nodes[0])
+		w.runFor(10 * time.Second)
+		w.crashNodes(w.nodes[1:3]...)
+		for range 2 {
+			w.runFor(10 * time.Second)
+			w.sweepRecords()
+		}
+		if count := w.countFailedSessions(); count > 0 {
+			w.failCheck("idle session lost", "%d sessions have failed", count)
+		}
+	})
+}
+
 // requireAnswer creates a session with input, which must generate its token.
 func (w *world) requireAnswer(input string) {
 	w.faults.count++

@@ -22,7 +22,7 @@ def check_start(cluster: Cluster, arguments: argparse.Namespace) -> str:
     start_cell(cluster, 1)
     seed_endpoint = cluster.endpoints
     start_cell(cluster, 0)
-    gateway = cluster.start_gateway(["--seed-endpoints", seed_endpoint])
+    gateway = cluster.start_gateway([] if arguments.without_seeds else ["--seed-endpoints", seed_endpoint])
     cluster.wait_until_ready()
 
     def run_command(*words: str, check: bool = True) -> subprocess.CompletedProcess[str]:
@@ -67,4 +67,6 @@ def check_start(cluster: Cluster, arguments: argparse.Namespace) -> str:
 
 
 if __name__ == "__main__":
-    run_scenario(create_parser(__doc__), check_start)
+    parser = create_parser(__doc__)
+    parser.add_argument("--without-seeds", action="store_true", help="give the gateway only the etcd of cell-0")
+    run_scenario(parser, check_start)
