@@ -7,6 +7,7 @@ import (
 	"slices"
 
 	"github.com/caldera-inference/tandem/internal/gateway/api"
+	"github.com/caldera-inference/tandem/internal/gateway/openai"
 	"github.com/caldera-inference/tandem/internal/member/tenant"
 	"github.com/caldera-inference/tandem/internal/protocol/cell"
 	"github.com/caldera-inference/tandem/internal/protocol/wire"
@@ -87,8 +88,12 @@ func (g *Gateway) getCellReadiness() map[wire.CellID]bool {
 
 // DeleteSession deletes the session with key for an operator.
 func (g *Gateway) DeleteSession(ctx context.Context, key string) *api.Error {
-	if _, id := tenant.SplitKey(key); id == "" || len(key) > wire.MaxKeySize {
+	tenantName, id := tenant.SplitKey(key)
+	if id == "" || len(key) > wire.MaxKeySize {
 		return api.NewError(wire.CodeNotFound, "")
+	}
+	if err := g.service.ActForTenant(ctx, tenantName, func(request *api.Request) *api.Error { return openai.SettleConversations(g.service, request, id) }); err != nil {
+		return err
 	}
 	_, err := g.service.Call(ctx, tenant.Tenant{}, wire.Request{Operation: wire.OperationDelete, Key: key})
 	if err == nil {

@@ -165,6 +165,21 @@ func TestQueueTimeoutNamesResource(t *testing.T) {
 	}
 }
 
+// The response first waits for its previous one's session, and then tries a new session.
+func TestNextResponseHasOneQueueTimeout(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
+	t.Parallel()
+	const timeout = 5 * time.Second
+	c := startQueueCluster(t, func(config *gateway.Config) { config.QueueTimeout = timeout })
+	previous := c.createResponse("fake", "a", "")
+	c.occupySlot()
+	startTime := time.Now()
+	c.sendRequest("POST /v1/responses", formatResponseBody("fake", "b", previous.ID)).expectStatus(503).readBody()
+	if elapsed := time.Since(startTime); elapsed >= 2*timeout {
+		t.Errorf("the refusal has taken %v, expected one timeout of %v", elapsed, timeout)
+	}
+}
+
 func TestQueueTimeoutEndsAttemptInProgress(t *testing.T) {
 	longtest.SkipUnlessEnabled(t)
 	t.Parallel()

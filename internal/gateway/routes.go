@@ -22,7 +22,7 @@ const (
 // newHandler returns the handler of the public listener.
 func (g *Gateway) newHandler() http.Handler {
 	mux := http.NewServeMux()
-	sessionapi.Register(mux, g.service)
+	sessionapi.Register(mux, g.service, openai.SettleConversations)
 	openai.Register(mux, g.service)
 	anthropic.Register(mux, g.service)
 	mux.HandleFunc("GET /healthz", func(writer http.ResponseWriter, _ *http.Request) { fmt.Fprintln(writer, "ok") })

@@ -64,9 +64,11 @@ func (s *Service) changeDocument(request *Request, name string, change func(docu
 	}
 	key := owner.MakeKey(sessionstore.DocumentPrefix + name)
 	environment := s.newStoreEnvironment(key, nil)
+	bucket := s.newChargedBucket(request)
+	defer func() { bucket.limitCharge(bucket.loadedSize) }() // The caller may keep the decoded value.
 	var writeError error
 	for deadline, failureCount := time.Now().Add(storeTimeout), 0; ; environment.Sleep(ctx, rand.N(maxDocumentRetryDelay)) {
-		document, err := loadDocument(ctx, environment)
+		document, err := loadDocument(ctx, environment, bucket)
 		if errors.Is(err, sessionstore.ErrConflict) && time.Now().Before(deadline) {
 			continue
 		}
@@ -99,6 +101,9 @@ func describeDocumentError(err error) *Error {
 	if err == nil {
 		return nil
 	}
+	if refusal, isRefusal := errors.AsType[*Error](err); isRefusal {
+		return refusal
+	}
 	if errors.Is(err, sessionstore.ErrConflict) {
 		return NewError(wire.CodeSessionUnavailable, "too many requests are changing this object at once")
 	}
@@ -107,8 +112,9 @@ func describeDocumentError(err error) *Error {
 }
 
 // loadDocument deletes one that has expired.
-func loadDocument(ctx context.Context, environment storeEnvironment) (document *sessionstore.Session, err error) {
+func loadDocument(ctx context.Context, environment storeEnvironment, bucket *chargedBucket) (document *sessionstore.Session, err error) {
 	err = environment.CallStore(ctx, func(ctx context.Context, store sessionstore.Store) (err error) {
+		store.Bucket = bucket
 		document, err = store.LoadHead(ctx, environment.key)
 		return err
 	})

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"net/http"
+	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
@@ -40,12 +41,13 @@ func (c *Call) routeThroughQueue(ctx context.Context, operation wire.Request) *w
 	waiting, cancel := context.WithCancel(request.client)
 	defer cancel()
 	defer context.AfterFunc(ctx, cancel)()
-	attempts, endAttempts := c.service.config.Queue.LimitAttempts(ctx)
+	earlierWait := time.Duration(request.queueWait.Load())
+	attempts, endAttempts := c.service.config.Queue.LimitAttempts(ctx, earlierWait)
 	defer endAttempts()
 	bodySize := request.charge.usedBytes
 	reply, wait := c.service.config.Queue.Admit(waiting, queue.Turn{
-		Request: operation,
-		Size:    waitingRequestSize + bodySize + int64(operation.GetPayloadSize()),
+		Request: operation, EarlierWait: earlierWait,
+		Size: waitingRequestSize + bodySize + int64(operation.GetPayloadSize()),
 		Send: func(attempt wire.Request) *wire.Reply {
 			reply := c.routeOperation(attempts, attempt)
 			if reply.Code != wire.CodeOK && errors.Is(context.Cause(attempts), queue.ErrTimeout) {
@@ -60,6 +62,9 @@ func (c *Call) routeThroughQueue(ctx context.Context, operation wire.Request) *w
 		request.charge.restoreBytes(bodySize) // A later choice or answer still needs the body.
 	}
 	if wait > 0 {
+		if reply != nil && reply.Code != wire.CodeOK {
+			request.queueWait.Store(int64(earlierWait + wait))
+		}
 		c.service.waits.durations.WithLabelValues(operation.Tier.String(), describeOutcome(reply)).Observe(wait.Seconds())
 	}
 	return reply

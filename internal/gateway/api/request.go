@@ -30,6 +30,8 @@ type Request struct {
 	traceParent string
 	// admissionCount is the next wire.Trace.Sequence.
 	admissionCount int
+	// queueWait is the time.Duration for which its refused turns have been queued.
+	queueWait atomic.Int64
 	// arrivalTime is when the body was complete.
 	arrivalTime time.Time
 	charge      bodyCharge

@@ -17,6 +17,9 @@ type Conversation struct {
 	Service *api.Service
 	Request *api.Request
 	Options *Options
+	// HistoryID identifies the stored items of the input, if those can change between repetitions of the request.
+	// Only repetitions with the same share a summary.
+	HistoryID string
 }
 
 // PlanTurn validates the turn that follows items, and returns it with its operation.
@@ -154,7 +157,7 @@ func (c Conversation) startSummary(items []Item) (*Turn, *api.Error) {
 	operation.Lifetime = wire.LifetimeEphemeral
 	key := getIdempotencyKey(c.Request)
 	if key != "" {
-		key += summaryKeySuffix
+		key += summaryKeySuffix + c.HistoryID
 	}
 	return openUnstreamedTurn(c.Service, c.Request, operation, key)
 }

@@ -202,15 +202,13 @@ func (c *conversation) addResponse(input []conversationItem, response *storedRes
 	c.addItems(input)
 	items := append(response.listLeadingItems(), response.listOutputItems(&output)...)
 	formatted, outputItems := response.formatFinished(output).Output, make([]conversationItem, len(items))
-	outputSize := 0
-	for index := range items {
-		outputItems[index] = conversationItem{Item: items[index], itemForm: itemForm{JSON: jsonbody.Append(nil, formatted[index])}}
-		outputSize += len(outputItems[index].JSON)
-	}
-	if outputSize > wire.MaxSourceSize { // The log probabilities stay in the response.
-		for index := range items {
-			outputItems[index].JSON = jsonbody.Append(nil, response.formatItem(items[index], formatted[index].Status))
+	var outputSize byteCounter
+	jsonbody.Write(&outputSize, formatted)
+	for index, item := range items {
+		if outputSize > wire.MaxSourceSize { // The log probabilities stay in the response.
+			formatted[index] = response.formatItem(item, formatted[index].Status)
 		}
+		outputItems[index] = conversationItem{Item: item, itemForm: itemForm{JSON: jsonbody.Append(nil, formatted[index])}}
 	}
 	c.addItems(outputItems)
 	c.limitSummaries(earlierCount, response.metadata.ConversationPrefix)

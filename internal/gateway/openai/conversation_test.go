@@ -11,8 +11,10 @@ import (
 	"sync/atomic"
 	"testing"
 
+	"github.com/caldera-inference/tandem/internal/gateway/api"
 	"github.com/caldera-inference/tandem/internal/gateway/gatewaytest"
 	"github.com/caldera-inference/tandem/internal/gateway/imagefile"
+	"github.com/caldera-inference/tandem/internal/member/tenant"
 	"github.com/caldera-inference/tandem/internal/store/objectstore"
 	"github.com/caldera-inference/tandem/internal/store/objectstore/buckettest"
 	"github.com/caldera-inference/tandem/internal/store/sessionstore"
@@ -330,4 +332,53 @@ func TestResponseCannotExceedConversationLimit(t *testing.T) {
 	c.respond(`"input":[` + largeItem + `,` + formatUserItem("a") + `]`).readResult(200)
 	c.respond(`"input":[`+largeItem+`,`+formatUserItem("b")+`]`).expectRefusal(413, "conversation")
 	c.respond(`"input":"c"`).readResult(200)
+}
+
+func TestFinishedResponseOutlivesItsSessionInConversation(t *testing.T) {
+	t.Parallel()
+	c := startConversation(t, 0)
+	reply := c.respond(`"input":"a"`)
+	reply.readResult(200)
+	expectEqual(t, "body", c.sendRequest("DELETE "+reply.getSessionPath(), "").readBody(), "")
+	reply = c.respond(`"input":"b"`)
+	reply.readResult(200)
+	key := tenant.Tenant{}.MakeKey(reply.Header.Get(api.SessionIDHeader))
+	expectEqual(t, "error", c.cluster.StartGateway(nil).DeleteSession(t.Context(), key), nil)
+	expectEqual(t, "items", joinLabels(c.listItems()), "a message b message")
+}
+
+func TestReadsOfLargeConversationAreCharged(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
+	t.Parallel()
+	c := startConversation(t, 0, `{"type":"reasoning","encrypted_content":"`+strings.Repeat("a", 24<<20)+`"}`)
+	// Each write holds its request's memory until the next request has its answer.
+	var depth atomic.Int64
+	var isRefused atomic.Bool
+	var addItem func()
+	addItem = func() {
+		if depth.Add(1) < 8 {
+			c.store.interceptWrite(nil, addItem)
+		}
+		if strings.Contains(c.addItems(formatUserItem("a")).readBody(), "no_capacity") {
+			isRefused.Store(true)
+		}
+	}
+	addItem()
+	expectEqual(t, "a request is refused", isRefused.Load(), true)
+	c.store.afterWrite.Store(nil)
+	c.addItems(formatUserItem("b")).readResult(200)
+}
+
+func TestKeyedRetrySummarizesNewItems(t *testing.T) {
+	t.Parallel()
+	c := startConversation(t, 0, formatUserItem("a"))
+	fields := fmt.Sprintf(`"seed":1,"input":"b","conversation":%q,%s`, c.id, compactionFields)
+	// The first attempt has its summary, and is then refused.
+	c.store.interceptResponse(func() { c.store.damageObjects(t, "document.conv_") })
+	c.createKeyedResponse(fields).readResult(500)
+	c.store.damageObjects(t, "document.conv_")
+	c.addItems(formatUserItem("c")).readResult(200)
+	actual := c.createKeyedResponse(fields).readResult(200)
+	c.id = c.sendRequest("POST /v1/conversations", formatItems(formatUserItem("a"), formatUserItem("c"))).readResult(200).ID
+	expectEqual(t, "summary", actual.Output[0].EncryptedContent, c.respond(`"input":"b",` + compactionFields).readResult(200).Output[0].EncryptedContent)
 }

@@ -93,6 +93,7 @@ func (h handlers) joinConversation(request *api.Request, r *responseRequest, tur
 	if reference == nil || r.saved.metadata.IsPrewarm {
 		return nil
 	}
+	defer request.LimitChargedSize(request.GetChargedSize())
 	_, err := h.editStoredConversation(request, reference.ID, func(c *conversation) *api.Error {
 		if !c.recordChange(id) {
 			return nil
@@ -120,32 +121,59 @@ func (h handlers) rejoinConversation(request *api.Request, r *responseRequest, t
 	return err
 }
 
-// leaveConversation precedes the deletion of the response of query. If that has ended, its items stay in its
-// conversation. Otherwise the conversation drops its input. response is nil if it is lost.
-func (h handlers) leaveConversation(request *api.Request, query responseQuery, response *storedResponse) *api.Error {
-	var metadata responseMetadata
-	if response != nil {
-		metadata = response.metadata
-	} else {
-		operation, _ := query.newOperation(wire.OperationStatus) // findResponse has checked the ID.
-		encoded, err := h.service.LoadTurnMetadata(request.Context(), operation)
-		if err != nil {
-			return err
-		}
-		_ = json.Unmarshal(encoded, &metadata) // Any other turn has no conversation.
-	}
-	if metadata.Options.Conversation == nil || !h.service.HasStore() {
+// SettleConversations precedes the deletion of a session. The items of its finished responses stay in their conversations.
+func SettleConversations(service *api.Service, request *api.Request, sessionID string) *api.Error {
+	if !responseIDPattern.MatchString(formatResponseID(completion.TurnID{SessionID: sessionID})) {
 		return nil
 	}
-	_, err := h.editStoredConversation(request, metadata.Options.Conversation.ID, func(c *conversation) *api.Error {
-		c.recordChange(query.id) // Its request may not have added it yet.
-		// The responses that have ended earlier keep their position, unless they are unreadable.
+	err := handlers{service}.settleStoredTurns(request, sessionID, func(uint64) bool { return true })
+	if err != nil && err.Code != wire.CodeStoreCorrupt {
+		return err
+	}
+	return nil
+}
+
+// settleStoredTurns calls settleConversation for the conversations of the session's stored turns whose After is selected.
+func (h handlers) settleStoredTurns(request *api.Request, sessionID string, isSelected func(after uint64) bool) *api.Error {
+	turns, err := h.service.LoadTurnMetadata(request, request.Tenant.MakeKey(sessionID))
+	isVisited := map[conversationReference]bool{}
+	for after, encoded := range turns {
+		var metadata responseMetadata
+		_ = json.Unmarshal(encoded, &metadata) // Any other turn has no conversation.
+		if reference := metadata.Options.Conversation; err == nil && reference != nil && isSelected(after) && !isVisited[*reference] {
+			isVisited[*reference] = true
+			err = h.settleConversation(request, reference.ID, "")
+		}
+	}
+	return err
+}
+
+// leaveConversation precedes the deletion of the response with id. response is nil if that is lost.
+func (h handlers) leaveConversation(request *api.Request, id string, response *storedResponse) *api.Error {
+	if response == nil {
+		turn, _ := parseID(request.Tenant, responseIDPattern, id) // findResponse has checked the ID.
+		return h.settleStoredTurns(request, turn.SessionID, func(after uint64) bool { return after == turn.After })
+	}
+	if reference := response.metadata.Options.Conversation; reference != nil && h.service.HasStore() {
+		return h.settleConversation(request, reference.ID, id)
+	}
+	return nil
+}
+
+// settleConversation settles the readable responses of the conversation with id, unless that is absent or damaged. It
+// then drops the response with deletedID, which may be empty, if that still runs.
+func (h handlers) settleConversation(request *api.Request, id, deletedID string) *api.Error {
+	defer request.LimitChargedSize(request.GetChargedSize())
+	_, err := h.editStoredConversation(request, id, func(c *conversation) *api.Error {
 		for _, pending := range slices.Clone(c.Pending) {
-			if err := h.settleResponse(request, c, pending.ID); err != nil && (err.Retryable || pending.ID == query.id) {
+			if err := h.settleResponse(request, c, pending.ID); err != nil && err.Retryable {
 				return err
 			}
 		}
-		c.dropPending(query.id)
+		if deletedID != "" {
+			c.recordChange(deletedID) // Its request may not have added it yet.
+			c.dropPending(deletedID)
+		}
 		return nil
 	})
 	if err != nil && err.Status != http.StatusNotFound && err.Code != wire.CodeStoreCorrupt {

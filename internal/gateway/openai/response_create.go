@@ -1,6 +1,7 @@
 package openai
 
 import (
+	"fmt"
 	"net/http"
 	"slices"
 
@@ -44,7 +45,11 @@ func (h handlers) completeItems(request *api.Request, r *responseRequest) *api.E
 }
 
 func (h handlers) newConversation(request *api.Request, r *responseRequest) completion.Conversation {
-	return completion.Conversation{Service: h.service, Request: request, Options: r.options}
+	conversation := completion.Conversation{Service: h.service, Request: request, Options: r.options}
+	if r.saved != nil && r.saved.metadata.ConversationPrefix != nil {
+		conversation.HistoryID = fmt.Sprint(r.saved.metadata.ConversationPrefix.Hash)
+	}
+	return conversation
 }
 
 // listPromptItems returns the instructions and the items of r.

@@ -159,7 +159,7 @@ func (h handlers) deleteResponse(writer http.ResponseWriter, request *api.Reques
 	query, kind := newPathQuery(request, false), wire.OperationErase
 	stored, err := h.findResponse(request.Context(), query)
 	if err == nil || err.Status == http.StatusGone {
-		err = h.leaveConversation(request, query, stored)
+		err = h.leaveConversation(request, query.id, stored)
 	}
 	if err != nil && err.Code == wire.CodeStoreCorrupt {
 		kind = wire.OperationDelete

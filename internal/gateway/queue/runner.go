@@ -34,13 +34,14 @@ func NewRunner(config Config) *Runner {
 // Close stops the timers.
 func (r *Runner) Close() { r.driver.Close() }
 
-// LimitAttempts returns the context for all attempts of a turn that arrives now. Unless Config.Timeout is 0, its deadline
+// LimitAttempts returns the context for all attempts of a turn that arrives now with that Turn.EarlierWait. Unless Config.Timeout is 0, its deadline
 // bounds the time to the turn's status.
-func (r *Runner) LimitAttempts(ctx context.Context) (context.Context, context.CancelFunc) {
+func (r *Runner) LimitAttempts(ctx context.Context, earlierWait time.Duration) (context.Context, context.CancelFunc) {
 	timeout := r.queue.config.Timeout
 	if timeout == 0 {
 		return ctx, func() {}
 	}
+	timeout -= earlierWait
 	return context.WithTimeoutCause(ctx, max(timeout+attemptGrace, timeout, minStatusTimeout), ErrTimeout) // The sum can overflow.
 }
 
@@ -52,6 +53,8 @@ type Turn struct {
 	Request wire.Request
 	// Size is the memory that the request occupies while it waits.
 	Size int64
+	// EarlierWait is that of the refused turns that this one replaces. It counts against Config.Timeout.
+	EarlierWait time.Duration
 	// Send makes one attempt.
 	Send func(request wire.Request) *wire.Reply
 	// OnWait is called before the request first waits.
@@ -77,7 +80,7 @@ func (r *Runner) Admit(ctx context.Context, turn Turn) (reply *wire.Reply, wait 
 	var isQueued, isFinal bool
 	outcomes, startTime := make(channelHandler, 1), time.Now()
 	r.driver.Update(func(now clock.Monotonic) {
-		entry = r.queue.Start(now, &turn.Request, turn.Size, outcomes)
+		entry = r.queue.Start(now.Add(-turn.EarlierWait), &turn.Request, turn.Size, outcomes)
 		isQueued = entry.attempt != attemptFirst
 	})
 	if !isQueued {

@@ -13,7 +13,7 @@ func TestAttemptsHaveADeadline(t *testing.T) {
 	} {
 		synctest.Test(t, func(t *testing.T) {
 			runner := Runner{queue: New(Config{Timeout: timeout})}
-			ctx, cancel := runner.LimitAttempts(t.Context())
+			ctx, cancel := runner.LimitAttempts(t.Context(), 0)
 			defer cancel()
 			if deadline, hasDeadline := ctx.Deadline(); hasDeadline != (expected > 0) || hasDeadline && time.Until(deadline) != expected {
 				t.Errorf("with the timeout %v, the deadline is %v, expected %v from now", timeout, deadline, expected)

@@ -21,13 +21,17 @@ func setSessionUID(writer http.ResponseWriter, reply *wire.Reply) {
 	}
 }
 
+// DeleteHook precedes the deletion of the session with sessionID, whose turns another API may still need.
+type DeleteHook func(service *api.Service, request *api.Request, sessionID string) *api.Error
+
 type handlers struct {
-	service *api.Service
+	service       *api.Service
+	prepareDelete DeleteHook
 }
 
 // Register adds the routes of the session API to mux.
-func Register(mux *http.ServeMux, service *api.Service) {
-	h := handlers{service}
+func Register(mux *http.ServeMux, service *api.Service, prepareDelete DeleteHook) {
+	h := handlers{service, prepareDelete}
 	for pattern, handle := range map[string]api.HandlerFunc{
 		"POST /v1/sessions":             h.createSession,
 		"POST /v1/sessions/{id}/turns":  h.startTurn,
@@ -161,6 +165,9 @@ func (h handlers) cancelTurn(writer http.ResponseWriter, request *api.Request) *
 func (h handlers) deleteSession(writer http.ResponseWriter, request *api.Request) *api.Error {
 	operation, _, err := parseSessionOperation(wire.OperationDelete, request)
 	if err != nil {
+		return err
+	}
+	if err := h.prepareDelete(h.service, request, request.PathValue("id")); err != nil {
 		return err
 	}
 	if _, err := h.service.Call(request.Context(), request.Tenant, operation); err != nil {

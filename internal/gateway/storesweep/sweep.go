@@ -191,24 +191,37 @@ func (s *sweep) reclaimObjects(ctx context.Context, store sessionstore.Store, li
 	if baseIndex < 0 {
 		return nil // The next sweep lists it.
 	}
+	// The objects before endSequence have been obsolete since the object at oldIndex was written.
+	oldIndex, endSequence := baseIndex, head.Base
 	if s.now.Sub(listed.objects[baseIndex].ModTime) < GracePeriod {
 		if slices.ContainsFunc(listed.objects[:baseIndex], func(object objectstore.Object) bool { return object.Size > 0 }) {
-			return store.Purge(ctx, listed.key, head.Base)
+			if err := store.Purge(ctx, listed.key, head.Base); err != nil {
+				return err
+			}
 		}
-		return nil
+		// A chain that keeps changing has no old snapshot, but its first objects were emptied long ago.
+		oldIndex = slices.IndexFunc(listed.objects, func(object objectstore.Object) bool {
+			return object.Size > 0 || s.now.Sub(object.ModTime) < GracePeriod
+		}) - 1
+		if oldIndex < 0 {
+			return nil
+		}
+		endSequence = listed.sequences[oldIndex] + 1
 	}
 	// The sweep's own listing may be old enough to describe an earlier chain of the key.
 	var current *chain
 	err := visitChains(ctx, s.Bucket, sessionstore.FormatSessionPrefix(listed.key), func(found *chain) { current = found })
-	if err != nil || current == nil || !slices.Contains(current.objects, listed.objects[baseIndex]) {
+	if err != nil || current == nil || !slices.Contains(current.objects, listed.objects[oldIndex]) {
 		return err
 	}
 	var deletes errgroup.Group
 	deletes.SetLimit(inspectionConcurrency)
-	for _, object := range current.objects[:slices.Index(current.sequences, head.Base)] {
-		deletes.Go(func() error { return s.Bucket.Delete(ctx, object.Key) })
+	for index, object := range current.objects {
+		if current.sequences[index] < endSequence {
+			deletes.Go(func() error { return s.Bucket.Delete(ctx, object.Key) })
+		}
 	}
-	if err := deletes.Wait(); err != nil || !head.IsDeleted {
+	if err := deletes.Wait(); err != nil || !head.IsDeleted || oldIndex != baseIndex {
 		return err
 	}
 	return s.Bucket.Delete(ctx, listed.objects[baseIndex].Key)

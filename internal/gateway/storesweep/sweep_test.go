@@ -127,6 +127,15 @@ func TestSweepCompletesPurgesAndKeepsFencesForTheGracePeriod(t *testing.T) {
 	f.expectChain("/compacted", "x")
 }
 
+func TestSweepShortensChainThatKeepsChanging(t *testing.T) {
+	f := newFixture(t)
+	for sequence := range uint64(20) {
+		f.writeSnapshot(sessionstore.Header{Key: "/active", Sequence: sequence + 1})
+		f.sweepAfter(GracePeriod / 4)
+	}
+	f.expectChain("/active", "eeeex")
+}
+
 func TestSweepReadsOnlyWhatIsNewOrDue(t *testing.T) {
 	f := newFixture(t)
 	f.writeSnapshot(sessionstore.Header{Key: "acme/used", Sequence: 1})
