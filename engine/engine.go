@@ -155,9 +155,12 @@ func (i Info) NewLayout() *cachelayout.Layout {
 	return layout
 }
 
-// IsEquivalent reports whether i and other describe the same engine. CacheTokens and
-// PrefillRate may differ, because an engine can measure them at its start.
+// IsEquivalent reports whether i and other describe the same engine. CacheTokens and PrefillRate may differ,
+// because an engine can measure them at its start, and so may a MaxSequences that follows from CacheTokens.
 func (i Info) IsEquivalent(other Info) bool {
+	if other.CacheTokens != i.CacheTokens {
+		other.MaxSequences = i.MaxSequences
+	}
 	other.CacheTokens, other.PrefillRate = i.CacheTokens, i.PrefillRate
 	return reflect.DeepEqual(i, other)
 }
@@ -222,6 +225,10 @@ type Sequence struct {
 	Images []Image
 	// IsRaw marks a text completion. All its output is Event.Text, including reasoning and its tags.
 	IsRaw bool
+	// IsPlainText marks a prompt without a chat template, as in the session API, so no template has opened the reasoning.
+	IsPlainText bool
+	// HasStopStrings reports that the node ends the turn at the token whose Text completes one. An engine process does not get it.
+	HasStopStrings bool
 	// Tokens is the whole context. Tokens[OutputStart:] were generated in this turn,
 	// and the engine replays them into its sampler, grammar and parser.
 	Tokens      []uint32

@@ -35,6 +35,10 @@ type Input struct {
 	// IsContinuation reports that the input is appended to a context that is not empty.
 	// Messages are then only those after the last answer, whose turn had the same Parameters.
 	IsContinuation bool
+	// CacheScope is that of Sequence, and set with Images. It also applies to a cache of those.
+	CacheScope string
+	// KeepsPlaceholders asks for the model's own tokens instead of those of ImageToken. No sequence starts from them.
+	KeepsPlaceholders bool
 	// Date is the start of the UTC day on which the request reached its gateway. A chat template
 	// must read it instead of a clock, so that every node renders the same tokens.
 	Date time.Time

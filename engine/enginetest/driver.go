@@ -56,8 +56,12 @@ func runEngine(ctx context.Context, instance engine.Engine, check func(*driver) 
 	group.Go(func() {
 		d.fail(cmp.Or(instance.Run(d.ctx, d.recordEvents), errors.New("the engine's Run returned before its context ended")))
 	})
-	if err := d.waitUntilIdle(nil); err != nil {
-		return err
+	for d.describeDebt(nil) != "" { // As for a node, loading a model may take any time.
+		select {
+		case <-d.changed:
+		case <-d.ctx.Done():
+			return context.Cause(d.ctx)
+		}
 	}
 	return check(d)
 }

@@ -62,6 +62,11 @@ func Run[Test T](t Test, factory func(Test) engine.Engine, nondeterministicModel
 // If Info.IsExact is set, tokens, blocks and snapshots must not depend on restores, prefill chunks or
 // other sequences. nondeterministicModels names the models that draw tokens at random.
 func Check(ctx context.Context, source, target engine.Engine, nondeterministicModels ...string) error {
+	return CheckWithProgress(ctx, func(string) {}, source, target, nondeterministicModels...)
+}
+
+// CheckWithProgress is Check, and passes a sentence to reportStep at the start of each step.
+func CheckWithProgress(ctx context.Context, reportStep func(string), source, target engine.Engine, nondeterministicModels ...string) error {
 	info := source.Info()
 	if other := target.Info(); !other.IsEquivalent(info) {
 		return fmt.Errorf("the Info of two instances differs: %+v and %+v", info, other)
@@ -72,9 +77,11 @@ func Check(ctx context.Context, source, target engine.Engine, nondeterministicMo
 	for _, model := range info.Models {
 		s := &suite{model: model, isDeterministic: !slices.Contains(nondeterministicModels, model), comparesBlocks: info.IsExact}
 		promptLength, outputLength := selectLengths(info.NewLayout())
+		reportStep(fmt.Sprintf("Generating a reference with %s.", model))
 		err := s.recordReference(ctx, source, promptLength, outputLength)
 		if err == nil {
-			err = runEngine(ctx, target, s.runAllChecks)
+			reportStep("Restarting the engine.")
+			err = runEngine(ctx, target, func(d *driver) error { return s.runAllChecks(d, reportStep) })
 		}
 		if err != nil {
 			return fmt.Errorf("model %q: %w", model, err)

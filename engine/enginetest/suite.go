@@ -64,17 +64,19 @@ func (s *suite) recordReference(ctx context.Context, instance engine.Engine, pro
 	})
 }
 
-func (s *suite) runAllChecks(d *driver) error {
+func (s *suite) runAllChecks(d *driver, reportStep func(string)) error {
 	renders, ctx := errgroup.WithContext(d.ctx)
 	for range 4 {
 		renders.Go(func() error { return s.checkRender(ctx, d.engine) })
 	}
 	var err error
-	for _, check := range []func(*driver) error{
+	checks := []func(*driver) error{
 		s.checkFailures, s.checkRawPrompts, s.checkRestores, s.checkSnapshotIsImported, s.checkRebuilds, s.checkPrefixReuse, s.checkBatches, s.checkParameters,
 		s.checkFeatures, s.checkImages,
-	} {
+	}
+	for index, check := range checks {
 		if err == nil {
+			reportStep(fmt.Sprintf("Running check %d of %d.", index+1, len(checks)))
 			err = check(d)
 		}
 	}

@@ -174,6 +174,7 @@ func encodeInput(input engine.Input) (*message, error) {
 	}
 	request := &message{Type: typeRender, Model: input.Model, Parameters: parameters, Messages: messages, Text: text, IsContinuation: input.IsContinuation}
 	request.IsRaw, request.Tokens = input.IsRaw, encodeTokens(input.Tokens)
+	request.CacheScope, request.KeepsPlaceholders = input.CacheScope, input.KeepsPlaceholders
 	request.Date = max(input.Date.Unix(), 0)
 	return request, errors.Join(parametersError, messagesError)
 }

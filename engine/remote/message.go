@@ -62,19 +62,21 @@ type message struct {
 	HeartbeatTimeoutMS int64        `cbor:"heartbeat_timeout_ms,omitempty"`
 	Info               *encodedInfo `cbor:"info,omitempty"`
 
-	Model          string `cbor:"model,omitempty"`
-	Parameters     []byte `cbor:"parameters,omitempty"`
-	Messages       []byte `cbor:"messages,omitempty"`
-	Text           string `cbor:"text,omitempty"`
-	IsContinuation bool   `cbor:"is_continuation,omitempty"`
-	IsRaw          bool   `cbor:"is_raw,omitempty"`
-	Date           int64  `cbor:"date,omitempty"`
+	Model             string `cbor:"model,omitempty"`
+	Parameters        []byte `cbor:"parameters,omitempty"`
+	Messages          []byte `cbor:"messages,omitempty"`
+	Text              string `cbor:"text,omitempty"`
+	IsContinuation    bool   `cbor:"is_continuation,omitempty"`
+	IsRaw             bool   `cbor:"is_raw,omitempty"`
+	KeepsPlaceholders bool   `cbor:"keeps_placeholders,omitempty"`
+	Date              int64  `cbor:"date,omitempty"`
 
 	Seed        uint64 `cbor:"seed,omitempty"`
 	Tokens      []byte `cbor:"tokens,omitempty"`
 	OutputStart int    `cbor:"output_start,omitempty"`
 	MaxTokens   int    `cbor:"max_tokens,omitempty"`
 	State       []byte `cbor:"state,omitempty"`
+	IsPlainText bool   `cbor:"is_plain_text,omitempty"`
 	IsRebuild   bool   `cbor:"is_rebuild,omitempty"`
 	CacheScope  string `cbor:"cache_scope,omitempty"`
 	Limit       int    `cbor:"limit,omitempty"`
@@ -183,7 +185,7 @@ func encodeCommand(command engine.Command) *message {
 		m.State = sequence.State
 		m.BlockCount = sequence.Blocks.Len()
 		m.IsRebuild = sequence.IsRebuild
-		m.IsRaw = sequence.IsRaw
+		m.IsRaw, m.IsPlainText = sequence.IsRaw, sequence.IsPlainText
 		m.CacheScope = sequence.CacheScope
 		m.SnapshotSpacing, m.SnapshotPositions = sequence.Schedule.Spacing, sequence.Schedule.Positions
 	}
@@ -194,7 +196,7 @@ func decodeSequence(m *message) *engine.Sequence {
 	return &engine.Sequence{
 		Model: m.Model, Seed: m.Seed, Parameters: m.Parameters, Tokens: decodeTokens(m.Tokens),
 		OutputStart: m.OutputStart, MaxTokens: m.MaxTokens, State: m.State, IsRebuild: m.IsRebuild,
-		IsRaw: m.IsRaw, CacheScope: m.CacheScope,
+		IsRaw: m.IsRaw, IsPlainText: m.IsPlainText, CacheScope: m.CacheScope,
 		RestorePosition: m.RestorePosition, Schedule: cachelayout.Schedule{Spacing: m.SnapshotSpacing, Positions: m.SnapshotPositions},
 	}
 }

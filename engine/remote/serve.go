@@ -217,7 +217,7 @@ func (s *server) cancelRender(id uint64) {
 
 func (s *server) renderInput(ctx context.Context, request *message, images []engine.Image) error {
 	input := engine.Input{Model: request.Model, Text: request.Text, IsContinuation: request.IsContinuation, Date: time.Unix(request.Date, 0).UTC()}
-	input.IsRaw, input.Images = request.IsRaw, images
+	input.IsRaw, input.Images, input.CacheScope, input.KeepsPlaceholders = request.IsRaw, images, request.CacheScope, request.KeepsPlaceholders
 	if len(request.Tokens) > 0 {
 		input.Tokens = decodeTokens(request.Tokens)
 	}

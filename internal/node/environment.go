@@ -29,6 +29,7 @@ const (
 	engineStopTimeout = time.Second
 	// engineRestartDelay separates a failure of the engine from its next start.
 	engineRestartDelay = 200 * time.Millisecond
+	restartLogInterval = 10 * time.Second
 	// renderTimeout ends a call of engine.Engine.Render, which then counts as the engine's failure.
 	renderTimeout = 30 * time.Second
 	// releaseBatchSize blocks share one lock of the store. It is within storeSlackBlocks.
@@ -130,11 +131,19 @@ func (e *environment) updateHost(deliver func(now clock.Monotonic)) {
 }
 
 func (e *environment) runEngine() {
+	restartLog := rate.Sometimes{Interval: restartLogInterval}
 	for {
 		ctx, cancel := context.WithCancelCause(e.ctx)
 		e.cancelRun.Store(&cancel)
-		cancel(cmp.Or(e.node.config.Engine.Run(ctx, e.handleEvents), errEngineStopped))
+		var hasStarted atomic.Bool
+		cancel(cmp.Or(e.node.config.Engine.Run(ctx, func(events []engine.Event) {
+			hasStarted.Store(true)
+			e.handleEvents(events)
+		}), errEngineStopped))
 		err := context.Cause(ctx)
+		if !hasStarted.Load() && e.ctx.Err() == nil { // The Host reports only the first of consecutive failures.
+			restartLog.Do(func() { e.node.config.Logger.Warn("cannot start the engine", "error", err) })
+		}
 		e.updateHost(func(now clock.Monotonic) {
 			e.executor.ReleaseSequences()
 			e.node.host.HandleEngineFailure(now, err)

@@ -24,11 +24,13 @@ type Driver interface {
 	CheckHealth(ctx context.Context) error
 	// Render is engine.Engine.Render, with engine.Info.SupportsRaw. input.Model is one of the models.
 	Render(ctx context.Context, input engine.Input) ([]uint32, error)
-	// Generate passes the rest of a turn to emit, which does not block and may retain the chunk's
+	// Generate passes the rest of a turn to emit, which may call SpellTokens and retain the chunk's
 	// slices. It returns when the turn or ctx ends, and the server must then stop generating.
 	// The turn's last chunk is released only then.
 	// Returning before a Finish and before request.MaxTokens tokens is a failure.
 	Generate(ctx context.Context, request *Request, emit func(Chunk)) error
+	// SpellTokens returns the bytes of each of tokens, which follow preceding in a turn's output.
+	SpellTokens(ctx context.Context, preceding, tokens []uint32) ([][]byte, error)
 }
 
 // Model is an element of the server's /v1/models.
@@ -62,9 +64,10 @@ type Request struct {
 	// Seed has 31 bits, and differs for each continuation.
 	Seed       uint32
 	Parameters engine.Parameters
-	// IsRaw, Tokens, Images, OutputStart and CacheScope are those of engine.Sequence. Tokens ends with
+	// IsRaw, IsPlainText, Tokens, Images, OutputStart and CacheScope are those of engine.Sequence. Tokens ends with
 	// the last token of a chunk without IsHeld, or with the prompt.
 	IsRaw       bool
+	IsPlainText bool
 	Tokens      []uint32
 	Images      []engine.Image
 	OutputStart int

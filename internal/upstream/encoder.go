@@ -3,33 +3,68 @@ package upstream
 import (
 	"errors"
 	"fmt"
+	"slices"
 	"unicode/utf8"
 
 	"github.com/caldera-inference/tandem/engine"
 )
 
-// maxSilentTokens is the number of consecutive tokens without output that are saved at once. A parser that withholds
-// more may release more output than one token can carry, so the further ones wait for that output.
-const maxSilentTokens = 256
+const (
+	// maxSilentTokens is the number of consecutive tokens without output that are saved at once. A parser that withholds
+	// more may release more output than one token can carry, so the further ones wait for that output.
+	maxSilentTokens = 256
+	// tokenCapacity is the output above which earlier tokens take a part. The rest of
+	// engine.MaxTextSize is for the deltas' kinds, and for a name or character that cannot be split.
+	tokenCapacity = engine.MaxTextSize - 4096
+)
 
-// encoder converts the chunks of one turn to token events.
+// encoder converts the chunks of one turn to token events. Each token gets its own output,
+// also in a group, because the node ends the turn at the token that completes a stop string.
 type encoder struct {
 	// remainingCount tokens may follow those of the returned events.
 	remainingCount int
 	isFinished     bool
 	// silentCount tokens have been returned since the last one with output.
 	silentCount int
-	// pending joins the chunks that have no events yet.
-	pending Chunk
+	pending     group
+}
+
+// group joins the chunks that have no events yet.
+type group struct {
+	// Chunk has no output.
+	Chunk
+	parts []engine.Delta
+	// size is the number of bytes in parts. sizes has for each token those that belong to it and the earlier ones.
+	size  int
+	sizes []int
+}
+
+func (g *group) addChunk(chunk Chunk, spellings [][]byte) {
+	parts, sizes := chunk.listParts(), make([]int, len(chunk.Tokens))
+	if len(spellings) == len(sizes) {
+		sizes = alignParts(parts, spellings)
+	}
+	for _, size := range sizes {
+		g.sizes = append(g.sizes, g.size+size)
+	}
+	for _, part := range parts {
+		g.parts, g.size = append(g.parts, part), g.size+len(part.Text)
+	}
+	if len(chunk.Tokens) > 0 {
+		g.sizes[len(g.sizes)-1] = g.size
+	}
+	chunk.Text, chunk.Deltas = nil, nil
+	g.Append(chunk)
 }
 
 // addChunk returns the event that chunk releases, if any, without its ID. No chunk may follow isFinished.
-func (e *encoder) addChunk(chunk Chunk) ([]engine.Event, error) {
+// spellings has the bytes of each of its tokens. Without them, its last token gets its output.
+func (e *encoder) addChunk(chunk Chunk, spellings [][]byte) ([]engine.Event, error) {
 	pending := &e.pending
-	pending.Append(chunk)
+	pending.addChunk(chunk, spellings)
 	isLast := pending.Finish != engine.FinishNone || len(pending.Tokens) >= e.remainingCount
 	silentCount := 0
-	if len(pending.Text)+len(pending.Deltas) == 0 {
+	if len(pending.parts) == 0 {
 		silentCount = e.silentCount + len(pending.Tokens)
 	}
 	switch {
@@ -42,9 +77,9 @@ func (e *encoder) addChunk(chunk Chunk) ([]engine.Event, error) {
 	case len(pending.Tokens) > e.remainingCount:
 		pending.Tokens, pending.Finish = pending.Tokens[:e.remainingCount], engine.FinishNone
 	}
-	event, err := encodeChunk(pending)
+	event, err := pending.encodeEvent()
 	e.remainingCount -= len(pending.Tokens)
-	e.isFinished, e.silentCount, e.pending = isLast, silentCount, Chunk{}
+	e.isFinished, e.silentCount, e.pending = isLast, silentCount, group{}
 	return []engine.Event{event}, err
 }
 
@@ -66,53 +101,49 @@ func (c *Chunk) Append(next Chunk) {
 	c.PrefilledTokens = max(c.PrefilledTokens, next.PrefilledTokens)
 }
 
-// encodeChunk consumes the output of chunk, which its first tokens carry.
-func encodeChunk(chunk *Chunk) (engine.Event, error) {
-	events := make([]engine.Event, len(chunk.Tokens))
-	for index, token := range chunk.Tokens {
+// HasOutput reports whether c has text or deltas.
+func (c *Chunk) HasOutput() bool { return len(c.Text)+len(c.Deltas) > 0 }
+
+// encodeEvent consumes the parts of g.
+func (g *group) encodeEvent() (engine.Event, error) {
+	events, totalSize := make([]engine.Event, len(g.Tokens)), g.size
+	g.sizes[len(events)-1] = totalSize
+	for index := len(events) - 1; index > 0; index-- {
+		g.sizes[index-1] = max(g.sizes[index-1], g.sizes[index]-tokenCapacity)
+	}
+	for index, token := range g.Tokens {
 		events[index] = engine.Event{Kind: engine.EventToken, Token: token}
-		if index < len(chunk.Logprobs) {
-			events[index].Logprobs = chunk.Logprobs[index]
+		if index < len(g.Logprobs) {
+			events[index].Logprobs = g.Logprobs[index]
 		}
-		moveOutput(chunk, &events[index])
+		g.moveOutput(&events[index], min(g.sizes[index], (index+1)*tokenCapacity)-(totalSize-g.size))
 	}
-	if len(chunk.Text)+len(chunk.Deltas) > 0 {
-		return engine.Event{}, fmt.Errorf("the output of %d tokens exceeds %d bytes each", len(chunk.Tokens), engine.MaxTextSize)
+	if g.size > 0 {
+		return engine.Event{}, fmt.Errorf("the output of %d tokens exceeds %d bytes each", len(g.Tokens), tokenCapacity)
 	}
-	events[0].PrefilledTokens = chunk.PrefilledTokens
+	events[0].PrefilledTokens = g.PrefilledTokens
 	last := events[len(events)-1]
-	last.Preceding, last.Finish, last.State = events[:len(events)-1], chunk.Finish, chunk.State
+	last.Preceding, last.Finish, last.State = events[:len(events)-1], g.Finish, g.State
 	return last, nil
 }
 
-// moveOutput moves as much of the output of chunk as fits to event, in the order in which clients receive it.
-func moveOutput(chunk *Chunk, event *engine.Event) {
-	freeSize := engine.MaxTextSize
-	cutText := func(text *[]byte) []byte {
-		size := min(len(*text), freeSize)
-		for size > 0 && size < len(*text) && !utf8.RuneStart((*text)[size]) {
+// moveOutput moves at most maxSize bytes of the parts to event. It splits no name and no character.
+func (g *group) moveOutput(event *engine.Event, maxSize int) {
+	for freeSize := engine.MaxTextSize; len(g.parts) > 0; g.parts = g.parts[1:] {
+		part := &g.parts[0]
+		size := min(len(part.Text), maxSize, freeSize-1)
+		for size > 0 && size < len(part.Text) && (part.Kind == engine.DeltaToolName || !utf8.RuneStart(part.Text[size])) {
 			size--
 		}
-		part := (*text)[:size:size]
-		*text, freeSize = (*text)[size:], freeSize-size
-		return part
-	}
-	for len(chunk.Text)+len(chunk.Deltas) > 0 && freeSize > utf8.UTFMax {
-		if len(chunk.Text) > 0 && (len(chunk.Deltas) == 0 || chunk.Deltas[0].Kind != engine.DeltaReasoning) {
-			event.Text = cutText(&chunk.Text)
-			if len(chunk.Text) > 0 {
-				return
-			}
-			continue
+		if size > 0 && part.Kind == kindText {
+			event.Text = append(event.Text, part.Text[:size]...)
+		} else if size > 0 {
+			event.Deltas = append(event.Deltas, engine.Delta{Kind: part.Kind, Text: slices.Clip(part.Text[:size])})
 		}
-		delta := &chunk.Deltas[0]
-		if freeSize--; delta.Kind == engine.DeltaToolName && len(delta.Text) > freeSize {
+		size = max(size, 0)
+		part.Text, g.size, maxSize, freeSize = part.Text[size:], g.size-size, maxSize-size, freeSize-size-1
+		if len(part.Text) > 0 {
 			return
 		}
-		event.Deltas = append(event.Deltas, engine.Delta{Kind: delta.Kind, Text: cutText(&delta.Text)})
-		if len(delta.Text) > 0 {
-			return
-		}
-		chunk.Deltas = chunk.Deltas[1:]
 	}
 }

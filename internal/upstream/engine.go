@@ -31,12 +31,13 @@ const (
 
 // Engine implements engine.Engine for one server.
 type Engine struct {
-	config   Config
-	client   *Client
-	driver   Driver
-	info     engine.Info
-	commands *queue.Queue[engine.Command]
-	logLimit rate.Sometimes
+	config    Config
+	client    *Client
+	driver    Driver
+	info      engine.Info
+	slotCount int
+	commands  *queue.Queue[engine.Command]
+	logLimit  rate.Sometimes
 }
 
 // Open waits until the server is ready. It fails if Tandem cannot use that server.
@@ -54,7 +55,7 @@ func Open(ctx context.Context, config Config) (*Engine, error) {
 	e := &Engine{config: config, client: client, commands: queue.New[engine.Command](), logLimit: rate.Sometimes{Interval: waitingLogInterval}}
 	for {
 		e.driver = nil
-		if e.info, _, err = e.describeServer(ctx); err == nil {
+		if e.info, e.slotCount, err = e.describeServer(ctx); err == nil {
 			return e, nil
 		}
 		if err := explainPermanentError(err); err != nil {
@@ -144,6 +145,9 @@ func (e *Engine) describeServer(ctx context.Context) (info engine.Info, slotCoun
 // Info implements engine.Engine.
 func (e *Engine) Info() engine.Info { return e.info }
 
+// GetSlotCount returns the Description.SlotCount of the server at Open.
+func (e *Engine) GetSlotCount() int { return e.slotCount }
+
 func (e *Engine) checkModel(model string) error {
 	if !slices.Contains(e.info.Models, model) {
 		return fmt.Errorf("%w: the server has no model %.128q", engine.ErrInvalidInput, model)
@@ -171,8 +175,8 @@ func (e *Engine) Run(ctx context.Context, emit func(events []engine.Event)) erro
 	}
 	if err == nil {
 		err = newScheduler(e, slotCount, emit).run(ctx)
-	} else if ctx.Err() == nil {
-		e.logWaiting(cmp.Or(explainPermanentError(err), err)) // The node logs only an engine's first failure.
+	} else {
+		err = cmp.Or(explainPermanentError(err), err)
 	}
 	return cmp.Or(ctx.Err(), fmt.Errorf("%w: %w", engine.ErrExternalFailure, e.wrapError(err)))
 }

@@ -207,3 +207,29 @@ func TestOpenWaitsForTheServer(t *testing.T) {
 		t.Errorf("the engine has the Info %+v", info)
 	}
 }
+
+func TestContextMayEndInsideACharacter(t *testing.T) {
+	t.Parallel()
+	server := startAnsweringServer(t, "🙂🙂🙂")
+	turn := startNode(t, newConfig(server.URL)).renderTurn(engine.Parameters{}, 6)
+	server.SetContextTokens(turn.OutputStart + turn.MaxTokens + 1)
+	startNode(t, newConfig(server.URL)).checkContinuations(turn, "6 tokens, text 🙂, deltas [], finish 0")
+}
+
+func TestRepeatedRequestWaitsForItsSlot(t *testing.T) {
+	t.Parallel()
+	server := mockserver.Start(t, mockserver.Config{})
+	node := startNode(t, newConfig(server.URL))
+	_, err := node.finishTurn(node.renderTurn(engine.Parameters{MinTokens: 1}, 20), nil)
+	if requests, _ := server.ListRequests(); err != nil || len(requests) != 2 || requests[0].PollCount != mockserver.ReleasePollCount {
+		t.Errorf("got the requests %+v and the error %v, expected a second request once the slot is free", requests, err)
+	}
+}
+
+func TestTurnOutlastsOverflowsThatOthersCause(t *testing.T) {
+	t.Parallel()
+	server := startAnsweringServer(t, "ab")
+	node := startNode(t, newConfig(server.URL))
+	server.RefuseCompletions(slices.Repeat([]int{http.StatusInternalServerError}, 8)...)
+	node.checkContinuations(node.renderTurn(engine.Parameters{}, 99), "3 tokens, text ab, deltas [], finish 1")
+}

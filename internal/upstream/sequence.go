@@ -24,7 +24,7 @@ const (
 
 var errAborted = errors.New("the server ended the stream before the end of the turn")
 
-// sequence belongs to the scheduler's goroutine. Only its request, encoder and isSent pass to another.
+// sequence belongs to the scheduler's goroutine. Only its request, encoder, output and isSent pass to another.
 type sequence struct {
 	id      engine.SequenceID
 	blocks  engine.Blocks
@@ -41,6 +41,9 @@ type sequence struct {
 	isSent         atomic.Bool
 	// isResumed reports that a client is waiting in the middle of the stream.
 	isResumed bool
+	// hasStopStrings is that of engine.Sequence. output then has the tokens of the turn's chunks.
+	hasStopStrings bool
+	output         []uint32
 	// The context has length tokens, and may grow to limit.
 	length, limit int
 	// events are the chunks that wait for a higher limit.
@@ -57,7 +60,7 @@ func (e *Engine) newSequence(command engine.Command) (*sequence, error) {
 	length, outputCount := len(start.Tokens), len(start.Tokens)-start.OutputStart
 	s := &sequence{
 		id: command.ID, blocks: start.Blocks, createdAt: time.Now(), cancel: func() {}, isResumed: outputCount > 0,
-		prefillTokens: length, followsFailure: start.FollowsFailure, length: length, limit: command.Limit,
+		prefillTokens: length, followsFailure: start.FollowsFailure, hasStopStrings: start.HasStopStrings, length: length, limit: command.Limit,
 		encoder: encoder{remainingCount: max(e.info.MaxContextTokens-length, 1)},
 	}
 	if start.MaxTokens > 0 {
@@ -65,7 +68,7 @@ func (e *Engine) newSequence(command engine.Command) (*sequence, error) {
 	}
 	s.request = &Request{
 		Model: start.Model, Seed: uint32((start.Seed ^ start.Seed>>32 + uint64(outputCount)) & math.MaxInt32), Parameters: parameters,
-		IsRaw: start.IsRaw, Tokens: start.Tokens, Images: start.Images, OutputStart: start.OutputStart,
+		IsRaw: start.IsRaw, IsPlainText: start.IsPlainText, Tokens: start.Tokens, Images: start.Images, OutputStart: start.OutputStart,
 		CacheScope: start.CacheScope, MayShareCache: start.IsDefaultScope || e.config.SharesCache, MaxTokens: s.encoder.remainingCount,
 	}
 	if s.isResumed { // The state of a new turn is that of an earlier one.
@@ -113,7 +116,12 @@ func (s *sequence) generateTurn(ctx context.Context, driver Driver, report func(
 			last[0].PrefilledTokens = max(last[0].PrefilledTokens, chunk.PrefilledTokens)
 			return
 		}
-		events, err := s.encoder.addChunk(chunk)
+		spellings, err := s.spellChunk(ctx, driver, &chunk)
+		if err != nil {
+			cancel(err)
+			return
+		}
+		events, err := s.encoder.addChunk(chunk, spellings)
 		switch {
 		case err != nil:
 			s.encoder.isFinished = false
@@ -137,6 +145,23 @@ func (s *sequence) generateTurn(ctx context.Context, driver Driver, report func(
 	default:
 		return errAborted
 	}
+}
+
+// spellChunk returns the bytes of each token of chunk, if it matters which of them has generated which output.
+func (s *sequence) spellChunk(ctx context.Context, driver Driver, chunk *Chunk) (spellings [][]byte, err error) {
+	isShared := len(chunk.Tokens) > 1 && chunk.HasOutput()
+	switch {
+	case isShared && len(chunk.Logprobs) == len(chunk.Tokens):
+		for _, row := range chunk.Logprobs {
+			spellings = append(spellings, row[0].Bytes)
+		}
+	case isShared && s.hasStopStrings:
+		spellings, err = driver.SpellTokens(ctx, s.output, chunk.Tokens)
+	}
+	if s.hasStopStrings {
+		s.output = append(s.output, chunk.Tokens...)
+	}
+	return spellings, err
 }
 
 // appendPlaceholders adds the blocks of the whole context.

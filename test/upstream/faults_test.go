@@ -171,6 +171,17 @@ func TestMockServerCrash(t *testing.T) {
 	startCluster(t, startMockServers(t, 3)).checkFaults([]turnCase{turnCases[2], stopCase}, faults[:1])
 }
 
+func TestNodeTakesSlotsFromServer(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
+	t.Parallel()
+	for argument, expected := range map[string]float64{"--upstream-timeout=3s": 64, "--max-streams=100": 100} {
+		c := startCluster(t, startMockServers(t, 1), argument)
+		if actual := c.getMetric(c.Nodes[0], "tandem_node_max_streams"); actual != expected {
+			t.Errorf("with %s the node has %v slots, expected %v", argument, actual, expected)
+		}
+	}
+}
+
 // Control tokens have no text, so each run of them is one group, which far exceeds the sequence's limit.
 func TestLargeGroupsSurviveNodeCrash(t *testing.T) {
 	longtest.SkipUnlessEnabled(t)

@@ -47,7 +47,7 @@ func newImageInput(text string, images ...engine.Image) engine.Input {
 // fetchChatLogprobs uses the server's own API.
 func fetchChatLogprobs(t *testing.T, client *upstream.Client, input engine.Input, maxTokens int) (values []float32, promptTokens int) {
 	body := chat.NewRequest(modelName, input.Parameters, nil, input.Messages...)
-	chat.AddImages(body, input.Messages, chat.EncodeImages(input.Images))
+	chat.AddImages(body, input.Messages, chat.EncodeImages(input.Images), "")
 	maps.Copy(body, chat.NewSamplingOptions(input.Parameters, 0, maxTokens))
 	body["logprobs"] = true
 	var response struct {
@@ -109,6 +109,12 @@ func TestStockVisionServer(t *testing.T) {
 	}
 	if slices.Equal(prompts[0], prompts[1]) || cmp.Equal(answers[0], answers[1], approximately) {
 		t.Errorf("other images of equal size give the same tokens, or the same log probabilities %v", answers)
+	}
+
+	input := newImageInput("é", first)
+	input.KeepsPlaceholders = true
+	if tokens := o.createRequest(input, 1).Tokens; slices.Max(tokens) >= engine.ImageToken(engine.ImageDigest{}, 0) {
+		t.Errorf("with KeepsPlaceholders the tokens are %v, expected only the model's", tokens)
 	}
 
 	const markText = "<|image_pad|>"

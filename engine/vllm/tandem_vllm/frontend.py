@@ -100,7 +100,8 @@ class Frontend:
         if (
             self._parser_class
             and not start.get("is_raw")
-            and (request.tools or self._parser_class.reasoning_parser_cls)
+            # Many parsers assume that a template has opened the reasoning.
+            and (request.tools or (self._parser_class.reasoning_parser_cls and not start.get("is_plain_text")))
         ):
             parser = create_parser()
             request = adjust_request(parser, request)

@@ -82,12 +82,16 @@ class ImageProcessor:
         payload = create_payload(tokens, position, position_fields)
         return Description(position_fields, updates, position.length, payload), item
 
-    def insert_images(self, prompt: list[int], digests: list[str], descriptions: dict[str, Description]) -> list[int]:
+    def insert_images(
+        self, prompt: list[int], digests: list[str], descriptions: dict[str, Description], keeps_placeholders: bool
+    ) -> list[int]:
         """Replace the chat template's mark for each of digests by the image's tokens."""
         table = ItemTable()
         table.items = {digest: (image.position_fields, image.updates) for digest, image in descriptions.items()}
         result = self._apply_processor(prompt, [None] * len(digests), digests, table)
         tokens, positions = list(result["prompt_token_ids"]), result["mm_placeholders"]["image"]
+        if keeps_placeholders:
+            return tokens
         # Adjacent images can share a token, as the line feeds of Gemma 3 do. It belongs to the later one.
         limits = [position.offset for position in positions[1:]] + [len(tokens)]
         for number, (digest, position, limit) in enumerate(zip(digests, positions, limits, strict=True), 1):

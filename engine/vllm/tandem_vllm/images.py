@@ -24,7 +24,10 @@ def supports_images(renderer: BaseRenderer) -> bool:
 
 
 class ImageLoader:
-    """Only the event loop may call it. An argument number is the image's position among a prompt's, from 1."""
+    """Only the event loop may call it. An argument number is the image's position among a prompt's, from 1.
+
+    scope is a message's cache_scope. The caches are divided by it, because a hit shows in a request's duration.
+    """
 
     def __init__(self, node: Connection, renderer: BaseRenderer) -> None:
         self._node = node
@@ -42,7 +45,7 @@ class ImageLoader:
     def complete_read(self, reply: Message) -> None:
         self._replies.put_nowait(reply)
 
-    async def _load_image(self, digest: str, number: int) -> tuple[Description, MultiModalKwargsItem]:
+    async def _load_image(self, scope: str, digest: str, number: int) -> tuple[Description, MultiModalKwargsItem]:
         async with self._lock:
             self._node.send_message("read_image", digest=digest)
             if not (data := (await self._replies.get()).get("data")):
@@ -51,27 +54,31 @@ class ImageLoader:
                 description, encoder_input = await self._process_image(digest, data)
             except Exception as error:  # A model's processor can raise any exception for an image's size.
                 raise VLLMValidationError(f"image {number} is invalid for this model: {error}") from error
-        self._descriptions[digest] = description
+        self._descriptions[scope + digest] = description
         with suppress(ValueError):  # It is larger than the cache.
-            self._encoder_inputs[digest] = encoder_input
+            self._encoder_inputs[scope + digest] = encoder_input
         return description, encoder_input
 
-    async def _get_description(self, digest: str, number: int) -> Description:
-        return self._descriptions.get(digest) or (await self._load_image(digest, number))[0]
+    async def _get_description(self, scope: str, digest: str, number: int) -> Description:
+        return self._descriptions.get(scope + digest) or (await self._load_image(scope, digest, number))[0]
 
-    async def get_encoder_input(self, digest: str, number: int) -> MultiModalKwargsItem:
-        return self._encoder_inputs.get(digest) or (await self._load_image(digest, number))[1]
+    async def get_encoder_input(self, scope: str, digest: str, number: int) -> MultiModalKwargsItem:
+        return self._encoder_inputs.get(scope + digest) or (await self._load_image(scope, digest, number))[1]
 
-    async def insert_images(self, prompt: list[int], digests: list[str]) -> list[int]:
+    async def insert_images(
+        self, scope: str, prompt: list[int], digests: list[str], keeps_placeholders: bool
+    ) -> list[int]:
         """Return the node's tokens for a prompt, whose template has marked the position of each of digests."""
-        descriptions = {digest: await self._get_description(digest, number) for number, digest in enumerate(digests, 1)}
+        descriptions = {
+            digest: await self._get_description(scope, digest, number) for number, digest in enumerate(digests, 1)
+        }
         try:
-            return await self._insert_images(prompt, digests, descriptions)
+            return await self._insert_images(prompt, digests, descriptions, keeps_placeholders)
         except (PromptUpdateMismatchError, RuntimeError) as error:
             raise ValueError(f"this model's chat template cannot place the images of a message: {error}") from error
 
     async def extract_images(
-        self, tokens: list[int], digests: list[str], report_progress: Callable[[], None]
+        self, scope: str, tokens: list[int], digests: list[str], report_progress: Callable[[], None]
     ) -> list[PlacedImage]:
         """Replace the tokens of insert_images by the model's own, in place."""
         index, images = DigestIndex(digests), list[PlacedImage]()
@@ -79,7 +86,7 @@ class ImageLoader:
             if token >= IMAGE_BIT:
                 digest = index.find_digest(tokens, offset)
                 if (payload := read_payload(tokens, offset)) is None:
-                    payload = (await self._get_description(digest, len(images) + 1)).payload
+                    payload = (await self._get_description(scope, digest, len(images) + 1)).payload
                     report_progress()
                 images.append(image := PlacedImage(digest, offset, decode_placeholder(payload)))
                 tokens[offset : image.end] = image.placeholder.tokens

@@ -34,6 +34,7 @@ class Sequence:
         self._backend = backend
         self._start = start
         self._id = start["id"]
+        self._scope = start.get("cache_scope", "")
         # The context, including the tokens in _held.
         self._tokens = decode_tokens(start.get("tokens", b""))
         self._images: list[PlacedImage] = []
@@ -76,7 +77,9 @@ class Sequence:
         try:
             if digests := self._start.get("images"):
                 assert self._backend.images is not None
-                self._images = await self._backend.images.extract_images(self._tokens, digests, self._report_progress)
+                self._images = await self._backend.images.extract_images(
+                    self._scope, self._tokens, digests, self._report_progress
+                )
             await asyncio.to_thread(self._replay_turn)
             restore: Message | None = self._start
             while restore is not None and not self._is_closing:
@@ -162,7 +165,7 @@ class Sequence:
             if self._is_closing:
                 break
             assert self._backend.images is not None
-            encoder_inputs.append(await self._backend.images.get_encoder_input(image.digest, number))
+            encoder_inputs.append(await self._backend.images.get_encoder_input(self._scope, image.digest, number))
             self._report_progress()
         return encoder_inputs
 

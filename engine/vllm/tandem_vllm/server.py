@@ -76,8 +76,11 @@ class Server:
             tokens, digests = await loop.run_in_executor(self._render_thread, self._render_input, request)
             if digests:
                 assert self._backend.images is not None
-                rendered, tokens = tokens, await self._backend.images.insert_images(tokens, digests)
+                scope, keeps_placeholders = request.get("cache_scope", ""), request.get("keeps_placeholders", False)
+                rendered, tokens = tokens, await self._backend.images.insert_images(scope, tokens, digests, False)
                 self._prompts.check_control_tokens(rendered, tokens)
+                if keeps_placeholders:
+                    tokens = await self._backend.images.insert_images(scope, rendered, digests, True)
             fields: Message = {"tokens": encode_tokens(tokens)}
         except Exception as error:
             is_invalid_input = isinstance(error, ValueError | RecursionError | VLLMClientError)

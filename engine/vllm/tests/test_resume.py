@@ -213,8 +213,9 @@ def test_raw_turn_has_control_tokens_and_no_reasoning(node: MockNode) -> None:
     assert node.render_input({}, tokens=encode_tokens([2, 49152]), is_raw=True)["is_invalid_input"]
     prompt = node.render_input({}, text="<think>The capital of Peru is", is_raw=True)["tokens"]
     raw, parsed = (MockSequence(prompt, {"temperature": 0}, {"is_raw": is_raw}) for is_raw in (True, False))
-    node.run_sequences(3, raw, parsed)
-    assert raw.join_text() == "".join(parsed.list_deltas(DeltaKind.REASONING)) != ""
+    plain = MockSequence(prompt, {"temperature": 0}, {"is_plain_text": True})
+    node.run_sequences(3, raw, parsed, plain)
+    assert raw.join_text() == plain.join_text() == "".join(parsed.list_deltas(DeltaKind.REASONING)) != ""
 
 
 def test_schema_applies_only_after_reasoning(node: MockNode) -> None:

@@ -76,7 +76,9 @@ func (s *Splitter) SplitEvent(entry *wire.Entry) []Fragment {
 	if len(entry.Logprobs) > 0 && (len(entry.Text) > 0 || len(entry.Deltas) == 0) {
 		s.logprobs = append(s.logprobs, s.lastLogprobs)
 	}
-	s.addText(KindText, s.filter.releaseText(entry.Text))
+	if s.addText(KindText, s.filter.releaseText(entry.Text)); s.filter.match != nil {
+		return s.fragments // The token's calls follow the stop string.
+	}
 	for _, delta := range entry.Deltas {
 		if delta.Kind == engine.DeltaToolName {
 			s.endToolCall()

@@ -131,6 +131,13 @@ func openTurn(service *api.Service, request *api.Request, operation wire.Request
 	if err := CheckMetadataSize(operation.Metadata); err != nil {
 		return nil, err
 	}
+	var modelTokens []uint32
+	if operation.NeedsTokens && len(operation.Images) > 0 { // The turn's own have the digests of the images.
+		var err *api.Error
+		if modelTokens, err = Tokenize(service, request, operation); err != nil {
+			return nil, err
+		}
+	}
 	inputHash := HashInput(&operation)
 	operation.AttachImages()
 	if err := CheckSize("the input, instructions and tools", len(operation.Source), wire.MaxSourceSize); err != nil {
@@ -160,6 +167,9 @@ func openTurn(service *api.Service, request *api.Request, operation wire.Request
 		err = api.NewError(wire.CodeSessionUnavailable, "return_token_ids has failed: the turn's node has not returned the tokens of its input")
 		turn.Discard(err)
 		return nil, err
+	}
+	if len(modelTokens) > 0 && len(modelTokens) == call.Reply.Turn.InputTokens {
+		call.Reply.Tokens = wire.EncodeTokens(modelTokens)
 	}
 	return turn, nil
 }

@@ -128,13 +128,6 @@ func (w *gbnfWriter) writeClass(ranges ...span) {
 }
 
 func (w *gbnfWriter) writeRule(expression Expression) {
-	isFirst := true
-	startOption := func() {
-		if !isFirst {
-			w.text = append(w.text, " |"...)
-		}
-		isFirst = false
-	}
 	switch current := w.nodes[expression]; current.kind {
 	case kindLazy:
 		w.expansionCount++
@@ -142,25 +135,49 @@ func (w *gbnfWriter) writeRule(expression Expression) {
 	case kindRepeat:
 		w.writeSequence(w.unrollRepeat(expression))
 	case kindPair:
-		for _, character := range w.listCharacters(expression) {
-			startOption()
-			w.writeClass(character)
-			w.writeSequence(character.rest)
-		}
+		w.writeOptions([]Expression{expression})
 	default:
-		var singleBytes byteSet
-		for _, alternative := range current.alternatives {
-			if w.nodes[alternative].kind == kindByteRange {
-				singleBytes.addAll(w.nodes[alternative].firstBytes)
-				continue
+		w.writeOptions(current.alternatives)
+	}
+}
+
+// writeOptions joins the characters that have the same rest in one class. A server tracks each option
+// for each token of its vocabulary, which takes minutes for the hundreds of ranges of a Unicode category.
+func (w *gbnfWriter) writeOptions(alternatives []Expression) {
+	isFirst := true
+	startOption := func() {
+		if !isFirst {
+			w.text = append(w.text, " |"...)
+		}
+		isFirst = false
+	}
+	var singleBytes byteSet
+	var rests []Expression
+	classes := map[Expression][]span{}
+	for _, alternative := range alternatives {
+		switch current := w.nodes[alternative]; {
+		case current.kind == kindByteRange:
+			singleBytes.addAll(current.firstBytes)
+		case current.kind == kindPair && w.isLeadingByte(current.first):
+			for _, character := range w.listCharacters(alternative) {
+				if classes[character.rest] == nil {
+					rests = append(rests, character.rest)
+				}
+				classes[character.rest] = appendSpan(classes[character.rest], character)
 			}
+		default:
 			startOption()
 			w.writeSequence(alternative)
 		}
-		if singleBytes != (byteSet{}) {
-			startOption()
-			w.writeBytes(singleBytes)
-		}
+	}
+	for _, rest := range rests {
+		startOption()
+		w.writeClass(classes[rest]...)
+		w.writeSequence(rest)
+	}
+	if singleBytes != (byteSet{}) || isFirst {
+		startOption()
+		w.writeBytes(singleBytes)
 	}
 }
 

@@ -129,3 +129,14 @@ func TestHugeGBNFIsRefused(t *testing.T) {
 		t.Errorf("FormatGBNF returned %v, expected invalid input", err)
 	}
 }
+
+func TestUnicodeCategoryIsOneClass(t *testing.T) {
+	constraint, err := NewConstraint(t.Context(), Format{Parameters: engine.Parameters{Schema: json.RawMessage(`{"type":"string","pattern":"^[\\p{L} ]{1,100}$"}`)}})
+	if err != nil {
+		t.Fatal(err)
+	}
+	text, err := constraint.FormatGBNF(t.Context())
+	if count := len(newGBNFMatcher(text).consumeCharacter('"').consumeCharacter('漢').stacks); err != nil || count == 0 || count > 10 {
+		t.Errorf("the server tracks %d stacks with the error %v, expected 1 to 10", count, err)
+	}
+}

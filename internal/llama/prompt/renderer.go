@@ -7,8 +7,6 @@ import (
 	"slices"
 	"strings"
 
-	"github.com/ardanlabs/jinja"
-
 	"github.com/caldera-inference/tandem/engine"
 	"github.com/caldera-inference/tandem/internal/llama/vocabulary"
 )
@@ -28,15 +26,17 @@ type Renderer struct {
 // source is empty or invalid, it renders only text.
 func NewRenderer(tokens *vocabulary.Vocabulary, source string, maxContextTokens int) *Renderer {
 	renderer := &Renderer{tokenizer: newTokenizer(tokens), maxContextTokens: maxContextTokens}
-	compiled, err := jinja.Compile(source)
+	compiled, err := compileProgram(source)
 	if source == "" {
 		err = errors.New("the GGUF file has none")
+	}
+	if renderer.template = (template{program: compiled, tokenizer: renderer.tokenizer}); err == nil {
+		err = renderer.template.probeContent()
 	}
 	if err != nil {
 		renderer.templateError = fmt.Errorf("this model has no usable chat template (%w); send a prompt instead of messages, or serve an instruction-tuned model", err)
 		return renderer
 	}
-	renderer.template = template{compiled: compiled, tokenizer: renderer.tokenizer}
 	renderer.hasReasoning = strings.Contains(source, vocabulary.ReasoningEnd)
 	renderer.probeTemplate()
 	return renderer

@@ -16,7 +16,9 @@ const (
 	plainTemplate = `{% for m in messages %}{{ '<|im_start|>' + m.role + '\n' + m.content + '<|im_end|>' }}{% endfor %}{{ '<|im_start|>assistant\n' }}`
 	toolTemplate  = `{% if tools %}{{ tools | tojson }}{% endif %}{% for m in messages %}{{ '<|im_start|>' + m.role + '\n' }}{{ m.name }}{{ m.content }}` +
 		`{% for c in m.tool_calls %}{{ '<tool_call>\n' }}{{ c.function | tojson }}{{ '\n</tool_call>' }}{% endfor %}<|im_end|>{% endfor %}{{ '<|im_start|>assistant\n' }}`
-	findCall = "<tool_call>\n{\"name\": \"find\", \"arguments\": {\"z\": 1, \"a\": 2}}\n</tool_call>"
+	// probeTemplate renders only a conversation of one message, which makes a template usable.
+	probeTemplate = `{{ messages[0].content if messages | length == 1 }}`
+	findCall      = "<tool_call>\n{\"name\": \"find\", \"arguments\": {\"z\": 1, \"a\": 2}}\n</tool_call>"
 )
 
 var tokens = llamatest.NewVocabulary("hello")
@@ -151,7 +153,7 @@ func TestRefusalNamesItsCause(t *testing.T) {
 func TestTemplateReadsTheDateOfItsInput(t *testing.T) {
 	input := newToolInput("")
 	input.Date = time.Date(2026, time.March, 4, 0, 0, 0, 0, time.UTC)
-	actual := tokens.Decode(renderInput(t, `{{ strftime_now('%-d %b %Y, %H:%M %Z') }}`, input))
+	actual := tokens.Decode(renderInput(t, `{{ strftime_now('%-d %b %Y, %H:%M %Z') }}`+probeTemplate, input))
 	if expected := "4 Mar 2026, 00:00 UTC"; actual != expected {
 		t.Errorf("text is %q, expected %q", actual, expected)
 	}
@@ -182,7 +184,7 @@ func TestEffortNoneEndsReasoningWithAnyTemplate(t *testing.T) {
 		`{# </think> #}A`:                                              "A<think>\n\n</think>\n\n",
 		`A`:                                                            "A",
 	} {
-		if actual := tokens.Decode(renderInput(t, source, input)); actual != expected {
+		if actual := tokens.Decode(renderInput(t, probeTemplate+source, input)); actual != expected {
 			t.Errorf("%s: text is %q, expected %q", source, actual, expected)
 		}
 	}

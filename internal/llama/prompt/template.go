@@ -1,6 +1,8 @@
 package prompt
 
 import (
+	"encoding/json"
+	"errors"
 	"fmt"
 	"strings"
 	"time"
@@ -14,8 +16,10 @@ import (
 
 // template executes Jinja source with the variables that transformers provides.
 type template struct {
-	compiled  *jinja.Template
+	program   *program
 	tokenizer *tokenizer
+	// needsParts reports that it reads a message's content as a list of parts.
+	needsParts bool
 }
 
 // message is an engine.Message whose Text is already escaped, so it can hold markup.
@@ -51,7 +55,7 @@ func (t template) renderMessages(messages []message, parameters engine.Parameter
 		variables["enable_thinking"] = jinja.NewBool(parameters.Reasoning != "none")
 		variables["reasoning_effort"] = t.convertValue(parameters.Reasoning)
 	}
-	return t.compiled.RenderValues(variables)
+	return t.program.render(variables)
 }
 
 // rendersText reports whether the output for messages and parameters has all of expected.
@@ -63,6 +67,20 @@ func (t template) rendersText(messages []message, parameters engine.Parameters, 
 		}
 	}
 	return err == nil
+}
+
+// probeContent sets needsParts. If the template raises an error for the probe, that of each request is left to tell why.
+func (t *template) probeContent() error {
+	probe := []message{{Role: engine.RoleUser, Text: "probe question"}}
+	for _, t.needsParts = range []bool{false, true} {
+		if t.rendersText(probe, engine.Parameters{}, probe[0].Text) {
+			return nil
+		}
+	}
+	if t.needsParts = false; t.rendersText(probe, engine.Parameters{}) {
+		return errors.New("it omits a user's text")
+	}
+	return nil
 }
 
 // rendersInOrder reports whether the output has the text of messages with roles, in their order.
@@ -108,7 +126,14 @@ func (t template) convertMessage(source message) jinja.Value {
 		fields.Set("tool_calls", calls)
 	}
 	result := t.convertValue(fields)
-	result.AsDict().Set("content", jinja.NewString(source.Text))
+	content := jinja.NewString(source.Text)
+	if t.needsParts {
+		part := jinja.NewDict()
+		part.AsDict().Set("type", jinja.NewString("text"))
+		part.AsDict().Set("text", content)
+		content = jinja.NewList([]jinja.Value{part})
+	}
+	result.AsDict().Set("content", content)
 	return result
 }
 
@@ -141,6 +166,8 @@ func (t template) convertValue(value any) jinja.Value {
 	switch value := value.(type) {
 	case string:
 		return jinja.NewString(t.tokenizer.escapeText(value))
+	case json.Number:
+		return convertNumber(value)
 	case []any:
 		items := make([]jinja.Value, len(value))
 		for index, item := range value {

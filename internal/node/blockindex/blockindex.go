@@ -106,6 +106,11 @@ func ComputeRootKey(tenant, model, fingerprint string) wire.BlockKey {
 	return wire.BlockKey(digest[:])
 }
 
+// ComputeCacheScope returns an engine.Sequence.CacheScope.
+func ComputeCacheScope(tenant, model, fingerprint string, salt wire.CacheSalt) string {
+	return fmt.Sprintf("%x", salt.ToggleKey(ComputeRootKey(tenant, model, fingerprint)))
+}
+
 // SetMaxRepeatCount limits how often one block counts in Totals.Repeated. The default is 0.
 func (x *Index) SetMaxRepeatCount(count int) {
 	if count == x.maxRepeatCount {

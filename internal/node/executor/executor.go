@@ -18,6 +18,8 @@ import (
 
 	"github.com/caldera-inference/tandem/engine"
 	"github.com/caldera-inference/tandem/engine/cachelayout"
+	"github.com/caldera-inference/tandem/internal/member/tenant"
+	"github.com/caldera-inference/tandem/internal/node/blockindex"
 	"github.com/caldera-inference/tandem/internal/node/blockstore"
 	"github.com/caldera-inference/tandem/internal/node/executor/sequencememory"
 	"github.com/caldera-inference/tandem/internal/node/generation"
@@ -59,6 +61,11 @@ func RenderRequest(ctx context.Context, renderer engine.Engine, model string, re
 	input := engine.Input{Model: model, Parameters: parameters, Images: images, IsContinuation: request.Operation == wire.OperationTurn || request.OmitsStartToken}
 	// A count has no ArrivalTime.
 	input.Date = time.Unix(cmp.Or(request.Trace.ArrivalTime, time.Now().Unix()), 0).UTC().Truncate(24 * time.Hour)
+	if len(images) > 0 {
+		tenantName, _ := tenant.SplitKey(request.Key)
+		input.CacheScope = blockindex.ComputeCacheScope(tenantName, model, wire.FormatFingerprint(renderer.Info()), request.CacheSalt)
+		input.KeepsPlaceholders = request.Operation == wire.OperationCount
+	}
 	input.IsRaw = request.PromptForm.IsRaw()
 	if request.PromptForm == wire.PromptTokens {
 		if !renderer.Info().SupportsRaw {

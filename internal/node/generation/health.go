@@ -110,7 +110,7 @@ func (s *Scheduler) startDueProbe(now clock.Running) {
 			return
 		}
 		tokens := slices.Repeat([]uint32{1}, s.config.Engine.TokensPerBlock+1) // SGLang takes zeros for an empty prompt.
-		h.probe = s.StartSequence(now, 0, &engine.Sequence{Model: s.config.Engine.Models[0], Tokens: tokens, OutputStart: len(tokens), MaxTokens: 1}, nil)
+		h.probe = s.StartSequence(now, 0, &engine.Sequence{Model: s.config.Engine.Models[0], IsRaw: true, Tokens: tokens, OutputStart: len(tokens), MaxTokens: 1}, nil)
 		s.SetCeiling(h.probe, len(tokens)+1)
 	}
 }

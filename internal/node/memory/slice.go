@@ -1,7 +1,6 @@
 package memory
 
 import (
-	"fmt"
 	"slices"
 	"time"
 
@@ -96,7 +95,8 @@ func (c *Context) extendList() {
 
 // ComputeCacheScope returns the session's engine.Sequence.CacheScope.
 func (c *Context) ComputeCacheScope() string {
-	return fmt.Sprintf("%x", c.log.GetCacheSalt().ToggleKey(c.computeRootKey()))
+	tenantName, _ := tenant.SplitKey(c.key)
+	return blockindex.ComputeCacheScope(tenantName, c.log.GetModel(), c.manager.settings.Self.Fingerprint, c.log.GetCacheSalt())
 }
 
 // IsDefaultScope returns the session's engine.Sequence.IsDefaultScope.

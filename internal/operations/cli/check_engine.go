@@ -23,11 +23,13 @@ must be identical in all cases. The test computes several thousand tokens.`,
 	}
 	settings := addEngineFlags(command.Flags())
 	command.RunE = func(command *cobra.Command, _ []string) error {
+		reportStep := func(step string) { fmt.Fprintln(command.ErrOrStderr(), step) }
+		reportStep("Starting the engine.")
 		instance, err := settings.startEngine(command.Context())
 		if err != nil {
 			return err
 		}
-		if err := enginetest.Check(command.Context(), instance, instance, fake.RandomModel); err != nil {
+		if err := enginetest.CheckWithProgress(command.Context(), reportStep, instance, instance, fake.RandomModel); err != nil {
 			return err
 		}
 		kind := "inexact"

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"log/slog"
 	"os"
+	"strconv"
 
 	"github.com/spf13/pflag"
 
@@ -44,5 +45,13 @@ func (s *engineSettings) openUpstream(ctx context.Context) (engine.Engine, error
 	if s.set.Changed("engine-timeout") {
 		config.ProgressTimeout, _ = s.set.GetDuration("engine-timeout")
 	}
-	return upstream.Open(ctx, config)
+	instance, err := upstream.Open(ctx, config)
+	if err != nil {
+		return nil, err
+	}
+	// Further turns then wait in the gateway's queue. A node needs one slot for a turn, and one for a takeover.
+	if streams := s.set.Lookup("max-streams"); streams != nil && !streams.Changed && instance.GetSlotCount() > 0 {
+		err = streams.Value.Set(strconv.Itoa(max(instance.GetSlotCount(), 2)))
+	}
+	return instance, err
 }

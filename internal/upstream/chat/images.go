@@ -19,6 +19,11 @@ func EncodeImages(images []engine.Image) ImageURLs {
 	return urls
 }
 
+// FormatImageKey returns the key of an image in vLLM's caches, which cache_salt does not divide.
+func FormatImageKey(cacheScope string, digest engine.ImageDigest) string {
+	return cacheScope + ":" + digest.String()
+}
+
 // splitText returns the parts of the text of message before, between and after its images.
 func splitText(message engine.Message) (texts []string) {
 	start := 0
@@ -29,7 +34,7 @@ func splitText(message engine.Message) (texts []string) {
 }
 
 // AddImages adds the images of messages to request, which NewRequest has made of them.
-func AddImages(request Object, messages []engine.Message, urls ImageURLs) {
+func AddImages(request Object, messages []engine.Message, urls ImageURLs, cacheScope string) {
 	for messageIndex, message := range messages {
 		if len(message.Images) == 0 {
 			continue
@@ -40,7 +45,8 @@ func AddImages(request Object, messages []engine.Message, urls ImageURLs) {
 				parts = append(parts, Object{"type": "text", "text": text})
 			}
 			if index < len(message.Images) {
-				parts = append(parts, Object{"type": "image_url", "image_url": Object{"url": urls[message.Images[index].Digest]}})
+				digest := message.Images[index].Digest
+				parts = append(parts, Object{"type": "image_url", "image_url": Object{"url": urls[digest]}, "uuid": FormatImageKey(cacheScope, digest)})
 			}
 		}
 		request["messages"].([]Object)[messageIndex]["content"] = parts

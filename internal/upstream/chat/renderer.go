@@ -8,6 +8,7 @@ import (
 	"maps"
 	"regexp"
 	"slices"
+	"sync"
 
 	"github.com/caldera-inference/tandem/engine"
 	"github.com/caldera-inference/tandem/internal/upstream"
@@ -37,6 +38,8 @@ type Renderer struct {
 	hasLaterSystemRole bool
 	// escaper is nil unless the server would turn a client's text into control tokens.
 	escaper *escaper
+	// controlTokens maps a token to the result of isControlToken.
+	controlTokens sync.Map
 }
 
 // NewRenderer examines the server's template and tokenizer.
@@ -112,23 +115,33 @@ func (r *Renderer) Render(ctx context.Context, input engine.Input) (tokens []uin
 		return input.Tokens, r.tokenizer.CheckToken(ctx, r.model, slices.Max(input.Tokens))
 	case input.IsRaw:
 		tokens, err = r.TokenizeText(ctx, input.Text, !input.IsContinuation)
-	case len(input.Messages) == 0:
-		tokens, err = r.TokenizeText(ctx, r.escaper.escapeText(input.Text), !input.IsContinuation)
-		tokens = r.escaper.removeSeparators(tokens)
 	default:
-		messages, parameters := r.escaper.escapeInput(input)
-		if !r.hasLaterSystemRole {
-			messages = engine.InlineLaterSystemMessages(messages)
-		}
-		request := NewRequest(input.Model, parameters, parameters.ListTemplateTools(), messages...)
-		AddImages(request, messages, EncodeImages(input.Images))
-		tokens, err = r.tokenizer.TokenizeChat(ctx, request)
-		tokens = r.escaper.removeSeparators(tokens)
+		tokens, err = r.renderEscaped(ctx, input)
 	}
 	if errors.Is(err, engine.ErrInvalidInput) && contextErrorPattern.MatchString(err.Error()) {
 		err = fmt.Errorf("%w: %w", engine.ErrContextTooLarge, err)
 	}
 	return tokens, err
+}
+
+// renderEscaped renders an input whose texts must not become control tokens.
+func (r *Renderer) renderEscaped(ctx context.Context, input engine.Input) ([]uint32, error) {
+	escaper, err := r.extendEscaper(ctx, input)
+	if err != nil {
+		return nil, err
+	}
+	if len(input.Messages) == 0 {
+		tokens, err := r.TokenizeText(ctx, escaper.escapeText(input.Text), !input.IsContinuation)
+		return escaper.removeSeparators(tokens), err
+	}
+	messages, parameters := escapeFunc(escaper.escapeText).escapeInput(input)
+	if !r.hasLaterSystemRole {
+		messages = engine.InlineLaterSystemMessages(messages)
+	}
+	request := NewRequest(input.Model, parameters, parameters.ListTemplateTools(), messages...)
+	AddImages(request, messages, EncodeImages(input.Images), input.CacheScope)
+	tokens, err := r.tokenizer.TokenizeChat(ctx, request)
+	return escaper.removeSeparators(tokens), err
 }
 
 // contextErrorPattern matches vLLM's refusals of a long prompt, which have no code.

@@ -9,6 +9,7 @@ import (
 	"github.com/go-json-experiment/json/jsontext"
 
 	"github.com/caldera-inference/tandem/engine"
+	"github.com/caldera-inference/tandem/internal/upstream"
 )
 
 // Object is a JSON object.
@@ -109,4 +110,12 @@ func NewSamplingOptions(parameters engine.Parameters, outputCount, maxTokens int
 		options["top_p"], options["top_k"] = 1, 1
 	}
 	return options
+}
+
+// SkipParsers returns request, as a raw one if its prompt is a plain text and it has no tools. The servers' parsers
+// assume the prompt of a template, so many would take all output for reasoning.
+func SkipParsers(request *upstream.Request) *upstream.Request {
+	raw := *request
+	raw.IsRaw = raw.IsRaw || raw.IsPlainText && len(ListCallableTools(raw.Parameters)) == 0
+	return &raw
 }

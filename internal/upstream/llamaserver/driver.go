@@ -11,6 +11,7 @@ import (
 	"crypto/sha256"
 	"errors"
 	"fmt"
+	"slices"
 	"sync/atomic"
 
 	"github.com/caldera-inference/tandem/engine"
@@ -66,6 +67,10 @@ func (d *driver) Describe(ctx context.Context, models []upstream.Model) (descrip
 	if err != nil {
 		return description, err
 	}
+	// A server that is falling asleep or waking up can return wrong texts.
+	if repeated, err := d.fetchVocabulary(ctx, &server); err != nil || !slices.Equal(repeated.Tokens, tokens.Tokens) {
+		return description, cmp.Or(err, errors.New("/tokenize has returned two different vocabularies"))
+	}
 	// The server ends a turn one token before its slot is full.
 	maxContextTokens := server.Settings.ContextTokens - 1
 	renderer := prompt.NewRenderer(tokens, server.ChatTemplate, maxContextTokens)
@@ -102,4 +107,11 @@ func (d *driver) Render(ctx context.Context, input engine.Input) ([]uint32, erro
 		return nil, cmp.Or(serverError, ctx.Err(), fmt.Errorf("%w: %w", engine.ErrInvalidInput, err))
 	}
 	return tokens, err
+}
+
+func (d *driver) SpellTokens(_ context.Context, _, tokens []uint32) (spellings [][]byte, _ error) {
+	for _, token := range tokens {
+		spellings = append(spellings, []byte(d.model.Load().vocabulary.Tokens[token].Text))
+	}
+	return spellings, nil
 }

@@ -6,7 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"slices"
-	"strings"
 	"time"
 
 	"github.com/caldera-inference/tandem/engine"
@@ -17,10 +16,6 @@ import (
 const (
 	// maxFutileCount requests in a row may add no token before the turn fails.
 	maxFutileCount = 8
-	// characterSlack further tokens let the server complete the character inside which the token limit falls.
-	characterSlack = 16
-	// overflowProgressInterval lies between the defaults of the timeouts for silence and for progress.
-	overflowProgressInterval = 10 * time.Second
 	// emptyParser replaces the server's default parser, which reads the whole output again for each
 	// token, and fails the request if that is not valid UTF-8.
 	emptyParser = `{"parsers":[{"type":"epsilon"}],"rules":{},"root":0}`
@@ -28,6 +23,9 @@ const (
 
 // errRestart ends a stream whose further tokens are of no use.
 var errRestart = errors.New("the stream must be restarted")
+
+// errIncomplete ends a stream that has not sent its last tokens, because they end inside a character.
+var errIncomplete = errors.New("the stream has ended inside a character")
 
 // completionRequest is the body for /completion. It sets each sampling option that the APIs
 // have a default for, because the server has other defaults.
@@ -49,6 +47,7 @@ type completionRequest struct {
 	TopLogprobCount int      `json:"n_probs,omitzero"`
 	IsStreamed      bool     `json:"stream"`
 	ReportsProgress bool     `json:"return_progress"`
+	ReturnsTokens   bool     `json:"return_tokens,omitzero"`
 	// UsesCache is nil for the server's own setting.
 	UsesCache *bool `json:"cache_prompt,omitempty"`
 	// FinalFields keeps the whole prompt out of the last event.
@@ -120,12 +119,8 @@ func (d *driver) Generate(ctx context.Context, request *upstream.Request, emit f
 	if parameters.Logprobs != nil {
 		body.TopLogprobCount = max(*parameters.Logprobs, 1)
 	}
-	hasOverflowSlot, isPromptCached := false, false
-	defer func() {
-		if hasOverflowSlot {
-			<-d.overflowSlot
-		}
-	}()
+	overflow, isPromptCached := overflowWait{slot: d.overflowSlot}, false
+	defer overflow.releaseSlot()
 	for futileCount := 0; futileCount < maxFutileCount; futileCount++ {
 		body.Prompt, g.generatedCount, g.pending, g.pendingLogprobs = g.tokens, 0, nil, nil
 		g.isEarly = g.lacksMinTokens()
@@ -136,7 +131,14 @@ func (d *driver) Generate(ctx context.Context, request *upstream.Request, emit f
 		if body.Grammar, err = g.turn.FormatGBNF(ctx); err != nil {
 			return err
 		}
+		startedAt := time.Now()
 		err = upstream.PostStream(ctx, d.client, "/completion", &body, func(event *completionEvent) error { return g.handleEvent(ctx, event) })
+		if _, isUnscored := errors.AsType[*unscoredError](err); isUnscored || errors.Is(err, errRestart) && !g.isComplete() {
+			d.waitForRelease(ctx, &body)
+		}
+		if errors.Is(err, errIncomplete) {
+			err = cmp.Or(g.fetchRest(ctx, d.client, body), errRestart)
+		}
 		if unscored, isUnscored := errors.AsType[*unscoredError](err); isUnscored {
 			err = cmp.Or(g.scorePending(ctx, d.client, unscored.isEnd), errRestart)
 		}
@@ -147,42 +149,45 @@ func (d *driver) Generate(ctx context.Context, request *upstream.Request, emit f
 			return err
 		}
 		isPromptCached = !isOverflow(err) // The turn's own last request has computed it, so a hit reveals nothing.
-		if isOverflow(err) && !hasOverflowSlot {
-			if hasOverflowSlot = d.acquireOverflowSlot(ctx, emit); !hasOverflowSlot {
-				return ctx.Err()
+		if isOverflow(err) {
+			if err := overflow.waitForAttempt(ctx, time.Since(startedAt), emit); err != nil {
+				return err
 			}
 		}
-		if len(g.tokens) > len(body.Prompt) {
+		if len(g.tokens) > len(body.Prompt) || isOverflow(err) {
 			futileCount = -1
 		}
 		emit(upstream.Chunk{IsPrefilling: true})
-		body.Seed, body.MaxTokens, g.isRepeated = body.Seed+1, g.remainingCount+characterSlack, true
-	}
-	if isOverflow(err) {
-		return err
+		body.Seed, body.MaxTokens, g.isRepeated = body.Seed+1, g.remainingCount, true
 	}
 	return fmt.Errorf("%w: the model does not continue the requested format in valid UTF-8", engine.ErrInvalidInput)
 }
 
-// isOverflow reports whether the contexts of all slots together have exceeded the cache, which they share by
-// default. The server then ends all its requests, and repeating them at once would have the same result.
-func isOverflow(err error) bool {
-	status, _ := errors.AsType[*upstream.StatusError](err)
-	return status != nil && strings.HasPrefix(status.Message, "Context size has been exceeded")
+// fetchRest follows a stream that has reached its limit inside a character. Only an unstreamed response has those tokens.
+func (g *generation) fetchRest(ctx context.Context, client *upstream.Client, body completionRequest) (err error) {
+	body.Prompt, body.MaxTokens, body.UsesCache = g.tokens, g.remainingCount, nil
+	body.IsStreamed, body.ReturnsTokens, body.TopLogprobCount, body.FinalFields = false, true, 0, []string{"stop_type", "tokens"}
+	if body.Grammar, err = g.turn.FormatGBNF(ctx); err != nil {
+		return err
+	}
+	var response completionEvent
+	if err := client.PostJSON(ctx, "/completion", &body, &response); err != nil {
+		return err
+	}
+	if !g.vocabulary.ContainsAll(response.Tokens) {
+		return fmt.Errorf("/completion has returned the tokens %v, expected those of the vocabulary", response.Tokens)
+	}
+	g.pending = response.Tokens
+	return g.releasePending(ctx, g.cutAtStopToken() || response.StopType == "eos")
 }
 
-// acquireOverflowSlot returns false if ctx ends first.
-func (d *driver) acquireOverflowSlot(ctx context.Context, emit func(upstream.Chunk)) bool {
-	for {
-		select {
-		case d.overflowSlot <- struct{}{}:
-			return true
-		case <-time.After(overflowProgressInterval):
-			emit(upstream.Chunk{})
-		case <-ctx.Done():
-			return false
-		}
+// cutAtStopToken drops the pending tokens after a stop token, and reports whether there is one.
+func (g *generation) cutAtStopToken() bool {
+	index := slices.IndexFunc(g.pending, g.isStopToken)
+	if index >= 0 {
+		g.pending = g.pending[:index+1]
 	}
+	return index >= 0
 }
 
 func (g *generation) isComplete() bool { return g.remainingCount == 0 || g.turn.IsFinished() }
@@ -207,16 +212,18 @@ func (g *generation) handleEvent(ctx context.Context, event *completionEvent) er
 	if err := g.releasePending(ctx, false); err != nil {
 		return err
 	}
+	if event.StopType != "" && event.GeneratedCount > g.generatedCount && !g.isComplete() {
+		return errIncomplete
+	}
 	if event.StopType != "" || g.isComplete() || g.isEarly != g.lacksMinTokens() {
-		return errRestart // The limit has fallen inside a character, recoverTokens has changed the count, or the biases change.
+		return errRestart // recoverTokens has changed the count, or the biases change.
 	}
 	if len(event.Tokens) != 1 || !g.vocabulary.ContainsAll(event.Tokens) {
 		return fmt.Errorf("an event of /completion has the tokens %v, expected one of the vocabulary", event.Tokens)
 	}
 	g.pending = g.speller.recoverTokens(event.Content, event.GeneratedCount-g.generatedCount, event.Tokens[0])
 	g.generatedCount, g.pendingLogprobs = event.GeneratedCount, g.convertEventLogprobs(event)
-	if index := slices.IndexFunc(g.pending, g.isStopToken); index >= 0 {
-		g.pending = g.pending[:index+1]
+	if g.cutAtStopToken() {
 		return g.releasePending(ctx, true)
 	}
 	if token := g.vocabulary.Tokens[event.Tokens[0]]; token.IsControl || token.IsEnd {

@@ -23,6 +23,8 @@ const (
 	Model = "mock"
 	// ContextTokens is the default size of a slot.
 	ContextTokens = 16384
+	// ReleasePollCount requests for /slots pass until a slot is free.
+	ReleasePollCount = 3
 
 	answerStart      = "<|im_start|>assistant\n"
 	skippedReasoning = "<think>\n\n</think>\n\n"
@@ -50,7 +52,11 @@ type Request struct {
 	// Biases has pairs of a token and its bias. They apply only to a plain text.
 	Biases          [][2]float64 `json:"logit_bias"`
 	TopLogprobCount int          `json:"n_probs"`
+	IsStreamed      bool         `json:"stream"`
+	Seed            uint32       `json:"seed"`
 	UsesCache       *bool        `json:"cache_prompt"`
+	// PollCount requests for /slots have followed it.
+	PollCount int `json:"-"`
 }
 
 // Server is safe for concurrent use.
@@ -112,7 +118,7 @@ func (s *Server) RemoveRoute(path string) {
 	s.withLock(func() { s.unavailableRoutes = append(s.unavailableRoutes, path) })
 }
 
-// RefuseCompletions answers one request for /completion with each of statuses.
+// RefuseCompletions answers one request for /completion with each of statuses. 500 reports an overflow of the context.
 func (s *Server) RefuseCompletions(statuses ...int) { s.withLock(func() { s.refusals = statuses }) }
 
 // ListRequests returns all requests for /completion, and the number that are still running.
@@ -156,6 +162,8 @@ func (s *Server) serveRequest(writer http.ResponseWriter, request *http.Request)
 		}
 	})
 	switch {
+	case refusal == http.StatusInternalServerError:
+		writeError(writer, refusal, "Context size has been exceeded.")
 	case refusal != 0:
 		writeError(writer, refusal, "The server is busy")
 	case path == "/health":
@@ -168,6 +176,8 @@ func (s *Server) serveRequest(writer http.ResponseWriter, request *http.Request)
 		writeJSON(writer, http.StatusOK, object{
 			"default_generation_settings": object{"n_ctx": contextTokens}, "total_slots": 64, "chat_template": chatTemplate, "eos_token": "<|im_end|>",
 		})
+	case path == "/slots":
+		s.serveSlots(writer)
 	case path == "/tokenize":
 		s.serveTokenize(writer, request)
 	case path == "/completion":
@@ -175,6 +185,15 @@ func (s *Server) serveRequest(writer http.ResponseWriter, request *http.Request)
 	default:
 		writeError(writer, http.StatusNotFound, "File Not Found")
 	}
+}
+
+// serveSlots describes the slot of the last request, which is free from the poll number ReleasePollCount on.
+func (s *Server) serveSlots(writer http.ResponseWriter) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	last := &s.requests[len(s.requests)-1]
+	last.PollCount++
+	writeJSON(writer, http.StatusOK, []object{{"is_processing": last.PollCount < ReleasePollCount, "params": object{"seed": last.Seed, "n_predict": last.MaxTokens}}})
 }
 
 func (s *Server) tokenizeText(text string, parsesSpecial bool) []uint32 {
@@ -238,6 +257,7 @@ func (s *Server) describeProbabilities(id uint32, count int) []object {
 // continuePrompt returns the tokens that follow the prompt of body, or nil if it has forked from the answer.
 func (s *Server) continuePrompt(body *Request) (tokens []uint32) {
 	prompt, maxCount := body.Prompt, body.MaxTokens
+	s.withLock(func() { maxCount = min(maxCount, s.contextTokens-1-len(prompt)) })
 	text := s.vocabulary.Decode(prompt)
 	index := strings.LastIndex(text, answerStart)
 	if index < 0 || s.config.GetAnswer == nil {
@@ -263,6 +283,10 @@ func (s *Server) serveCompletion(writer http.ResponseWriter, request *http.Reque
 	}
 	s.withLock(func() { s.requests, s.openRequestCount = append(s.requests, body), s.openRequestCount+1 })
 	defer s.withLock(func() { s.openRequestCount-- })
+	if !body.IsStreamed {
+		writeJSON(writer, http.StatusOK, object{"tokens": tokens, "completion_probabilities": s.describeProbabilities(tokens[0], body.TopLogprobCount)})
+		return
+	}
 	writer.Header().Set("Content-Type", "text/event-stream")
 	sendEvent := func(event object) {
 		s.waitUntilRunning(request)

@@ -31,6 +31,7 @@ type server struct {
 
 	model    string
 	renderer *chat.Renderer
+	speller  *chat.Speller
 	format   format
 }
 
@@ -46,6 +47,9 @@ func (d *driver) Describe(ctx context.Context, models []upstream.Model) (descrip
 		return description, err
 	}
 	if s.renderer, err = chat.NewRenderer(ctx, d.client, d, s.model); err != nil {
+		return description, err
+	}
+	if s.speller, err = s.renderer.NewSpeller(ctx, d.decodeSequences); err != nil {
 		return description, err
 	}
 	if s.format, err = d.probeFormat(ctx, s); err != nil {
@@ -116,6 +120,18 @@ func (d *driver) DecodeTokens(ctx context.Context, _ string, tokens []uint32, sk
 	return response.Text, err
 }
 
+func (d *driver) decodeSequences(ctx context.Context, sequences ...[]uint32) (texts []string, err error) {
+	texts = make([]string, len(sequences))
+	for index := 0; index < len(sequences) && err == nil; index++ {
+		texts[index], err = d.DecodeTokens(ctx, "", sequences[index], false)
+	}
+	return texts, err
+}
+
+func (d *driver) SpellTokens(ctx context.Context, preceding, tokens []uint32) ([][]byte, error) {
+	return d.server.Load().speller.SpellTokens(ctx, preceding, tokens)
+}
+
 // CheckToken uses /detokenize. The server does not check the tokens of a prompt, and crashes.
 func (d *driver) CheckToken(ctx context.Context, model string, token uint32) error {
 	_, err := d.DecodeTokens(ctx, model, []uint32{token}, false)
@@ -123,6 +139,6 @@ func (d *driver) CheckToken(ctx context.Context, model string, token uint32) err
 }
 
 func (d *driver) Generate(ctx context.Context, request *upstream.Request, emit func(upstream.Chunk)) error {
-	t := &turn{driver: d, server: d.server.Load(), request: request, emit: emit, tokens: slices.Clip(request.Tokens)}
+	t := &turn{driver: d, server: d.server.Load(), request: chat.SkipParsers(request), emit: emit, tokens: slices.Clip(request.Tokens)}
 	return t.generate(ctx)
 }

@@ -5,7 +5,6 @@ import (
 	"encoding/binary"
 	"errors"
 	"maps"
-	"slices"
 	"strings"
 	"sync"
 	"time"
@@ -317,14 +316,11 @@ func (t *turn) startProgressChecks(ctx context.Context) (stopChecks func()) {
 // finishTurn emits pending as the last chunk.
 func (t *turn) finishTurn(finish engine.Finish) {
 	chunk := t.pending
-	isName := func(delta engine.Delta) bool { return delta.Kind == engine.DeltaToolName }
-	firstIndex := slices.IndexFunc(chunk.Deltas, isName)
-	if chunk.Finish = finish; finish != engine.FinishNone && firstIndex >= 0 {
+	if chunk.Finish = finish; finish != engine.FinishNone && chat.HasToolCall(chunk) {
 		chunk.Finish = engine.FinishToolCalls
 	}
-	// The server applies parallel_tool_calls only with some grammars.
-	if distance := slices.IndexFunc(chunk.Deltas[firstIndex+1:], isName); t.request.Parameters.SingleToolCall && distance >= 0 {
-		chunk.Deltas = chunk.Deltas[:firstIndex+1+distance]
+	if t.request.Parameters.SingleToolCall { // The server applies parallel_tool_calls only with some grammars.
+		chunk.Deltas = chat.CutAfterFirstCall(chunk.Deltas)
 	}
 	chunk.IsHeld = true // The server may have cut the turn short, and textSize does not cover this output.
 	t.emit(chunk)

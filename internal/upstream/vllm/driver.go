@@ -2,7 +2,7 @@
 //
 // The server renders a request's prompt and grammar, and streams token IDs together with its parsers' output.
 // It has no field for a turn's earlier output, so gate withholds what a grammar constrains, and replay
-// corrects the parsers of a continued turn.
+// corrects the parsers of a continued turn. answerCheck adds what those parsers lose in any stream.
 package vllm
 
 import (
@@ -37,7 +37,7 @@ const (
 type driver struct {
 	client   *upstream.Client
 	renderer atomic.Pointer[chat.Renderer]
-	speller  atomic.Pointer[speller]
+	speller  atomic.Pointer[chat.Speller]
 	// imageMark is nil for a model without vision.
 	imageMark atomic.Pointer[imageMark]
 	plans     *lru.Cache[[sha256.Size]byte, *plan]
@@ -61,7 +61,9 @@ func (d *driver) Describe(ctx context.Context, models []upstream.Model) (upstrea
 	if err != nil {
 		return upstream.Description{}, err
 	}
-	speller, err := newSpeller(ctx, d.client, renderer, models[0].ID)
+	speller, err := renderer.NewSpeller(ctx, func(ctx context.Context, sequences ...[]uint32) ([]string, error) {
+		return decodeSequences(ctx, d.client, models[0].ID, false, sequences...)
+	})
 	if err != nil {
 		return upstream.Description{}, err
 	}
@@ -89,7 +91,7 @@ func (d *driver) CheckHealth(ctx context.Context) error {
 
 func (d *driver) Render(ctx context.Context, input engine.Input) ([]uint32, error) {
 	tokens, err := d.renderer.Load().Render(ctx, input)
-	if mark := d.imageMark.Load(); err == nil && mark != nil {
+	if mark := d.imageMark.Load(); err == nil && mark != nil && !input.KeepsPlaceholders {
 		err = mark.insertDigests(tokens, input.Messages)
 	}
 	return tokens, err
@@ -144,6 +146,10 @@ func decodeSequences(ctx context.Context, client *upstream.Client, model string,
 		texts = append(texts, choice.Text)
 	}
 	return texts, err
+}
+
+func (d *driver) SpellTokens(ctx context.Context, preceding, tokens []uint32) ([][]byte, error) {
+	return d.speller.Load().SpellTokens(ctx, preceding, tokens)
 }
 
 // CheckToken generates after token, because only that endpoint checks IDs.
@@ -255,22 +261,26 @@ type generateEvent struct {
 }
 
 func (d *driver) Generate(ctx context.Context, request *upstream.Request, emit func(upstream.Chunk)) error {
+	request = chat.SkipParsers(request)
 	plan, err := d.getPlan(ctx, request)
 	if err != nil {
 		return err
 	}
 	body := plan.createBody(request)
 	if mark := d.imageMark.Load(); mark != nil && len(request.Images) > 0 {
-		request = new(*request)
 		request.Tokens = slices.Clone(request.Tokens)
-		if body["token_ids"], body["content_parts"], err = mark.extractImages(request.Tokens, request.Images); err != nil {
+		if body["token_ids"], body["content_parts"], err = mark.extractImages(request.Tokens, request.Images, request.CacheScope); err != nil {
 			return err
 		}
 	}
 	gate := &gate{emit: emit, grammar: plan.grammar, hasToolCall: len(request.State) > 0}
-	var replay *replay
-	if len(request.Tokens) > request.OutputStart || lacksText(request) {
-		replay = newReplay(d.client, request, plan, gate)
+	speller, output := d.speller.Load(), slices.Clip(request.Tokens[request.OutputStart:])
+	replay := &replay{
+		client: d.client, speller: speller, request: request, plan: plan, gate: gate, passChunk: gate.passChunk,
+		tokens: slices.Clip(request.Tokens), replayedCount: len(request.Tokens), isComplete: len(output) == 0 && !lacksText(request),
+	}
+	if !request.IsRaw && request.Parameters.ToolChoice == engine.ToolChoiceAuto && len(chat.ListCallableTools(request.Parameters)) > 0 {
+		replay.passChunk = (&answerCheck{replay: replay, output: output, outputEnd: len(output)}).addChunk
 	}
 	return upstream.PostStream(ctx, d.client, generatePath, body, func(event *generateEvent) error {
 		if event.Usage != nil && len(event.Choices) == 0 {
@@ -278,16 +288,16 @@ func (d *driver) Generate(ctx context.Context, request *upstream.Request, emit f
 		}
 		chunk, isLast, err := event.ConvertChoice()
 		if count := request.Parameters.Logprobs; count != nil && len(chunk.Tokens) > 0 {
-			chunk.Logprobs, err = d.speller.Load().convertLogprobs(ctx, &event.Choices[0], *count)
+			output = append(output, chunk.Tokens...)
+			chunk.Logprobs, err = convertLogprobs(ctx, speller, output, &event.Choices[0], *count)
 		}
 		switch {
 		case err != nil || len(event.Choices) == 0:
 			return err
-		case replay != nil && !replay.isComplete:
+		case !replay.isComplete:
 			return replay.addChunk(ctx, chunk, isLast)
 		default:
-			gate.addChunk(chunk, isLast)
-			return nil
+			return replay.passChunk(ctx, chunk, isLast)
 		}
 	})
 }

@@ -46,6 +46,22 @@ func TestAbortIsNoFinish(t *testing.T) {
 	}
 }
 
+// The server has no chat template.
+func TestPlainPromptGetsNoParser(t *testing.T) {
+	client := startServer(t, func(writer http.ResponseWriter, request *http.Request) {
+		var body struct {
+			Mode string `json:"output_mode"`
+		}
+		if err := json.NewDecoder(request.Body).Decode(&body); err != nil || body.Mode != "text" {
+			writer.WriteHeader(http.StatusBadRequest)
+		}
+	})
+	request := &upstream.Request{IsPlainText: true, Tokens: []uint32{1}, OutputStart: 1, MaxTokens: 5}
+	if err := New(client).Generate(t.Context(), request, func(upstream.Chunk) {}); err != nil {
+		t.Error(err)
+	}
+}
+
 // listChunks returns those of a turn with a prompt of ten tokens, whose stream ends with usage.
 func listChunks(t *testing.T, usage string) (chunks []upstream.Chunk) {
 	client := startServer(t, func(writer http.ResponseWriter, _ *http.Request) {
@@ -122,12 +138,11 @@ func newTestReplay(t *testing.T, emit func(upstream.Chunk)) (*replay, *atomic.In
 			t.Error(err)
 			return
 		}
-		if request.URL.Path == chatDerenderPath {
-			replayCount.Add(1)
-		}
+		replayCount.Add(1)
 		fmt.Fprintf(writer, `{"stream_state":{},"chunk":{"choices":[{"text":%q}]}}`, strings.Repeat("a", len(body.Chunk.Choices[0].Tokens)))
 	})
-	return newReplay(client, &upstream.Request{Tokens: []uint32{1, 2}, OutputStart: 1}, &plan{}, &gate{emit: emit}), &replayCount
+	request, g := &upstream.Request{Tokens: []uint32{1, 2}, OutputStart: 1, IsRaw: true}, &gate{emit: emit}
+	return &replay{client: client, request: request, gate: g, passChunk: g.passChunk, tokens: request.Tokens, replayedCount: 2, stateCount: 2}, &replayCount
 }
 
 func TestReplayEndsWhenTheStreamAgrees(t *testing.T) {

@@ -1,6 +1,8 @@
 package vllm
 
 import (
+	"context"
+
 	"github.com/go-json-experiment/json"
 
 	"github.com/caldera-inference/tandem/engine"
@@ -70,13 +72,19 @@ func (g *gate) addChunk(chunk upstream.Chunk, isLast bool) {
 	case g.isHolding:
 		g.undecided = append(g.undecided, chunk)
 		g.releaseUndecided()
-	case len(chunk.Text)+len(chunk.Deltas) > 0:
+	case chunk.HasOutput():
 		g.releaseUndecided()
 		g.undecided = append(g.undecided, chunk)
 	default:
 		g.undecided = append(g.undecided, chunk)
 		g.reportProgress()
 	}
+}
+
+// passChunk is addChunk in the form of answerCheck.addChunk.
+func (g *gate) passChunk(_ context.Context, chunk upstream.Chunk, isLast bool) error {
+	g.addChunk(chunk, isLast)
+	return nil
 }
 
 func (g *gate) releaseUndecided() {

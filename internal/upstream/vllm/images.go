@@ -33,7 +33,7 @@ func (d *driver) probeImageMark(ctx context.Context, model string) (*imageMark, 
 	images := []engine.Image{engine.NewImage(file.Bytes())}
 	messages := []engine.Message{{Role: engine.RoleUser, Images: slices.Repeat([]engine.ImagePosition{{Digest: images[0].Digest}}, 2)}}
 	request := chat.NewRequest(model, engine.Parameters{}, nil, messages...)
-	chat.AddImages(request, messages, chat.EncodeImages(images))
+	chat.AddImages(request, messages, chat.EncodeImages(images), "")
 	rendered, err := d.renderChat(ctx, request)
 	if err != nil || len(rendered.Features.Placeholders.Images) == 0 || rendered.Features.Placeholders.Images[0].Offset >= uint(len(rendered.Tokens)) {
 		return nil, ignoreRefusal(err)
@@ -43,7 +43,7 @@ func (d *driver) probeImageMark(ctx context.Context, model string) (*imageMark, 
 	if mark.insertDigests(tokens, messages) != nil {
 		return nil, nil
 	}
-	prompt, parts, err := mark.extractImages(tokens, images)
+	prompt, parts, err := mark.extractImages(tokens, images, "")
 	if err != nil {
 		return nil, err
 	}
@@ -100,7 +100,7 @@ func (m imageMark) insertDigests(tokens []uint32, messages []engine.Message) err
 }
 
 // extractImages undoes insertDigests in tokens. It returns the token_ids and content_parts from which the server generates.
-func (m imageMark) extractImages(tokens []uint32, images []engine.Image) (prompt []uint32, parts []chat.Object, err error) {
+func (m imageMark) extractImages(tokens []uint32, images []engine.Image, cacheScope string) (prompt []uint32, parts []chat.Object, err error) {
 	isImageToken := func(token uint32) bool { return token >= engine.ImageToken(engine.ImageDigest{}, 0) }
 	for index, token := range tokens {
 		if !isImageToken(token) {
@@ -122,7 +122,8 @@ func (m imageMark) extractImages(tokens []uint32, images []engine.Image) (prompt
 		if imageIndex < 0 {
 			return nil, nil, fmt.Errorf("%w: the sequence lacks its image number %d", engine.ErrInvalidInput, len(parts)+1)
 		}
-		parts = append(parts, chat.Object{"type": "image_url", "url": urls[images[imageIndex].Digest]})
+		digest := images[imageIndex].Digest
+		parts = append(parts, chat.Object{"type": "image_url", "url": urls[digest], "uuid": chat.FormatImageKey(cacheScope, digest)})
 		for index := range run {
 			run[index] = uint32(m)
 		}

@@ -5,13 +5,10 @@ import (
 	"context"
 	"fmt"
 	"slices"
-	"strings"
-	"sync"
 
 	"github.com/go-json-experiment/json"
 
 	"github.com/caldera-inference/tandem/engine"
-	"github.com/caldera-inference/tandem/internal/upstream"
 	"github.com/caldera-inference/tandem/internal/upstream/chat"
 )
 
@@ -26,42 +23,9 @@ type candidate struct {
 	Top   []candidate `json:"top_logprobs"`
 }
 
-// speller caches the texts of single tokens, which the server does not send beside their IDs.
-type speller struct {
-	client *upstream.Client
-	model  string
-	// prefix precedes each token when that is decoded, which keeps the space before a word.
-	prefix []uint32
-	// texts maps a token to its bytes. A part of a character is U+FFFD.
-	texts sync.Map
-}
-
-func newSpeller(ctx context.Context, client *upstream.Client, renderer *chat.Renderer, model string) (*speller, error) {
-	prefix, err := renderer.TokenizeText(ctx, "a", false)
-	return &speller{client: client, model: model, prefix: prefix}, err
-}
-
-// fetchTexts adds tokens to the cache, with one request.
-func (s *speller) fetchTexts(ctx context.Context, tokens []uint32) error {
-	if len(tokens) == 0 {
-		return nil
-	}
-	sequences := [][]uint32{s.prefix}
-	for _, token := range tokens {
-		sequences = append(sequences, append(slices.Clip(s.prefix), token))
-	}
-	texts, err := decodeSequences(ctx, s.client, s.model, false, sequences...)
-	if err != nil {
-		return err
-	}
-	for index, token := range tokens {
-		s.texts.Store(token, []byte(strings.TrimPrefix(texts[1+index], texts[0])))
-	}
-	return nil
-}
-
 // convertLogprobs returns the upstream.Chunk.Logprobs of choice, with at most topCount of the likeliest tokens.
-func (s *speller) convertLogprobs(ctx context.Context, choice *chat.Choice, topCount int) ([][]engine.Logprob, error) {
+// output has the turn's tokens, up to the end of choice.
+func convertLogprobs(ctx context.Context, speller *chat.Speller, output []uint32, choice *chat.Choice, topCount int) ([][]engine.Logprob, error) {
 	var logprobs struct {
 		Content []candidate `json:"content"`
 	}
@@ -81,24 +45,21 @@ func (s *speller) convertLogprobs(ctx context.Context, choice *chat.Choice, topC
 			}
 			rows[index] = append(rows[index], engine.Logprob{Token: c.ID, Value: c.Value})
 		}
-		if err := s.addTexts(ctx, rows[index]); err != nil {
+		if err := addSpellings(ctx, speller, output[:len(output)-len(rows)+index], rows[index]); err != nil {
 			return nil, err
 		}
 	}
 	return rows, nil
 }
 
-func (s *speller) addTexts(ctx context.Context, row []engine.Logprob) error {
-	var missing []uint32
-	for _, logprob := range row {
-		if _, isCached := s.texts.Load(logprob.Token); !isCached {
-			missing = append(missing, logprob.Token)
-		}
+func addSpellings(ctx context.Context, speller *chat.Speller, preceding []uint32, row []engine.Logprob) error {
+	tokens := make([]uint32, len(row))
+	for index, logprob := range row {
+		tokens[index] = logprob.Token
 	}
-	err := s.fetchTexts(ctx, missing)
-	for index := range row {
-		text, _ := s.texts.Load(row[index].Token)
-		row[index].Bytes, _ = text.([]byte)
+	spellings, err := speller.SpellAlternatives(ctx, preceding, tokens)
+	for index, spelling := range spellings {
+		row[index].Bytes = spelling
 	}
 	return err
 }

@@ -207,7 +207,7 @@ func (r *Runner) startSequence() {
 		Model: log.GetModel(), Seed: request.Seed, IsRaw: request.PromptForm.IsRaw(),
 		Tokens: log.ShareTokens(), OutputStart: turn.OutputStart, MaxTokens: turn.MaxTokens, State: slices.Clone(r.state),
 		IsRebuild: reusedCount < log.CountSettledBlocks(), CacheScope: r.blocks.ComputeCacheScope(), IsDefaultScope: r.blocks.IsDefaultScope(),
-		FollowsFailure: log.CountFaults() > 0 || r.HasFailed(),
+		FollowsFailure: log.CountFaults() > 0 || r.HasFailed(), IsPlainText: !request.HasNonce && !turn.HasSource, HasStopStrings: log.HasStopStrings(),
 	}
 	start.Parameters, start.Images = log.ReadEngineInput(turn)
 	snapshotHandles, givenCount := r.prepareRestore(start)

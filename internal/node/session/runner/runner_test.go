@@ -149,7 +149,7 @@ func TestSequenceRestartsBeforeADamagedBlock(t *testing.T) {
 	f.Index.DropBlock(f.Blocks.GetList(), 2)
 	f.requirePhase(t, PhaseRunning)
 	nodetest.RequireEqual(t, "blocks at the start", len(f.start.Blocks), 2)
-	nodetest.RequireEqual(t, "sequence", *f.start.Sequence, engine.Sequence{Model: "model", Tokens: f.Log.GetTokens(), OutputStart: 320, MaxTokens: 3, State: token.State, IsRebuild: true,
+	nodetest.RequireEqual(t, "sequence", *f.start.Sequence, engine.Sequence{Model: "model", Tokens: f.Log.GetTokens(), OutputStart: 320, MaxTokens: 3, State: token.State, IsRebuild: true, IsPlainText: true,
 		CacheScope: f.Blocks.ComputeCacheScope()})
 	nodetest.RequireEqual(t, "outcome", f.emitEvent(token, 2, 20), OutcomeToken)
 	nodetest.RequireEqual(t, "BlocksRebuilt", f.Recorder.BlocksRebuilt, 18)
