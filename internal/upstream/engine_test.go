@@ -233,3 +233,13 @@ func TestTurnOutlastsOverflowsThatOthersCause(t *testing.T) {
 	server.RefuseCompletions(slices.Repeat([]int{http.StatusInternalServerError}, 8)...)
 	node.checkContinuations(node.renderTurn(engine.Parameters{}, 99), "3 tokens, text ab, deltas [], finish 1")
 }
+
+func TestServersFlagsAddNoSampler(t *testing.T) {
+	t.Parallel()
+	server := startAnsweringServer(t, "a")
+	node := startNode(t, newConfig(server.URL))
+	_, err := node.finishTurn(node.renderTurn(engine.Parameters{}, 99), nil)
+	if requests, _ := server.ListRequests(); err != nil || len(requests[0].Samplers) == 0 || requests[0].Mirostat == nil {
+		t.Errorf("got the requests %+v and the error %v, expected samplers and mirostat", requests, err)
+	}
+}

@@ -84,7 +84,8 @@ func (d *driver) Describe(ctx context.Context, models []upstream.Model) (descrip
 	}
 	return upstream.Description{
 		Models: []string{models[0].ID}, Vocabulary: string(hash.Sum(nil)), MaxContextTokens: maxContextTokens,
-		SlotCount: server.SlotCount, Features: engine.AllFeatures, LimitedOptions: []string{"cache_salt"},
+		SlotCount: server.SlotCount, Features: engine.AllFeatures,
+		LimitedOptions: []string{"cache_salt", "frequency_penalty.window", "presence_penalty.window", "repetition_penalty.window"},
 	}, nil
 }
 

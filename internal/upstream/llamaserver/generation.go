@@ -16,6 +16,8 @@ import (
 const (
 	// maxFutileCount requests in a row may add no token before the turn fails.
 	maxFutileCount = 8
+	// penaltyTokens is the server's default. Its penalties also count the prompt's tokens, so a larger window would be no closer to the APIs.
+	penaltyTokens = 64
 	// emptyParser replaces the server's default parser, which reads the whole output again for each
 	// token, and fails the request if that is not valid UTF-8.
 	emptyParser = `{"parsers":[{"type":"epsilon"}],"rules":{},"root":0}`
@@ -23,9 +25,6 @@ const (
 
 // errRestart ends a stream whose further tokens are of no use.
 var errRestart = errors.New("the stream must be restarted")
-
-// errIncomplete ends a stream that has not sent its last tokens, because they end inside a character.
-var errIncomplete = errors.New("the stream has ended inside a character")
 
 // completionRequest is the body for /completion. It sets each sampling option that the APIs
 // have a default for, because the server has other defaults.
@@ -42,6 +41,12 @@ type completionRequest struct {
 	RepetitionPenalty float64  `json:"repeat_penalty"`
 	FrequencyPenalty  float64  `json:"frequency_penalty"`
 	PresencePenalty   float64  `json:"presence_penalty"`
+	// The server's flags could otherwise turn on further samplers, or change these.
+	Samplers         []string `json:"samplers,omitempty"`
+	Mirostat         int      `json:"mirostat"`
+	TemperatureRange float64  `json:"dynatemp_range"`
+	PenaltyTokens    int      `json:"repeat_last_n"`
+	IgnoresEOS       bool     `json:"ignore_eos"`
 	// Biases has pairs of a token and its bias. Those of one token add up.
 	Biases          [][2]any `json:"logit_bias,omitempty"`
 	TopLogprobCount int      `json:"n_probs,omitzero"`
@@ -114,6 +119,7 @@ func (d *driver) Generate(ctx context.Context, request *upstream.Request, emit f
 	body := completionRequest{
 		Seed: request.Seed, Temperature: getFactor(parameters.Temperature), TopP: getFactor(parameters.TopP), TopK: parameters.TopK, MinP: parameters.MinP,
 		RepetitionPenalty: getFactor(parameters.RepetitionPenalty), FrequencyPenalty: parameters.FrequencyPenalty, PresencePenalty: parameters.PresencePenalty,
+		Samplers: []string{"penalties", "top_k", "top_p", "min_p", "temperature"}, PenaltyTokens: penaltyTokens,
 		MaxTokens: g.remainingCount, Parser: emptyParser, IsStreamed: true, ReportsProgress: true, FinalFields: []string{"stop_type", "tokens_predicted"},
 	}
 	if parameters.Logprobs != nil {
@@ -133,11 +139,13 @@ func (d *driver) Generate(ctx context.Context, request *upstream.Request, emit f
 		}
 		startedAt := time.Now()
 		err = upstream.PostStream(ctx, d.client, "/completion", &body, func(event *completionEvent) error { return g.handleEvent(ctx, event) })
-		if _, isUnscored := errors.AsType[*unscoredError](err); isUnscored || errors.Is(err, errRestart) && !g.isComplete() {
+		if _, isUnscored := errors.AsType[*unscoredError](err); isUnscored || errors.Is(err, errAmbiguous) || errors.Is(err, errRestart) && !g.isComplete() {
 			d.waitForRelease(ctx, &body)
 		}
 		if errors.Is(err, errIncomplete) {
 			err = cmp.Or(g.fetchRest(ctx, d.client, body), errRestart)
+		} else if errors.Is(err, errAmbiguous) {
+			err = cmp.Or(g.respellPending(ctx, d.client, body), errRestart)
 		}
 		if unscored, isUnscored := errors.AsType[*unscoredError](err); isUnscored {
 			err = cmp.Or(g.scorePending(ctx, d.client, unscored.isEnd), errRestart)
@@ -161,24 +169,6 @@ func (d *driver) Generate(ctx context.Context, request *upstream.Request, emit f
 		body.Seed, body.MaxTokens, g.isRepeated = body.Seed+1, g.remainingCount, true
 	}
 	return fmt.Errorf("%w: the model does not continue the requested format in valid UTF-8", engine.ErrInvalidInput)
-}
-
-// fetchRest follows a stream that has reached its limit inside a character. Only an unstreamed response has those tokens.
-func (g *generation) fetchRest(ctx context.Context, client *upstream.Client, body completionRequest) (err error) {
-	body.Prompt, body.MaxTokens, body.UsesCache = g.tokens, g.remainingCount, nil
-	body.IsStreamed, body.ReturnsTokens, body.TopLogprobCount, body.FinalFields = false, true, 0, []string{"stop_type", "tokens"}
-	if body.Grammar, err = g.turn.FormatGBNF(ctx); err != nil {
-		return err
-	}
-	var response completionEvent
-	if err := client.PostJSON(ctx, "/completion", &body, &response); err != nil {
-		return err
-	}
-	if !g.vocabulary.ContainsAll(response.Tokens) {
-		return fmt.Errorf("/completion has returned the tokens %v, expected those of the vocabulary", response.Tokens)
-	}
-	g.pending = response.Tokens
-	return g.releasePending(ctx, g.cutAtStopToken() || response.StopType == "eos")
 }
 
 // cutAtStopToken drops the pending tokens after a stop token, and reports whether there is one.
@@ -221,7 +211,10 @@ func (g *generation) handleEvent(ctx context.Context, event *completionEvent) er
 	if len(event.Tokens) != 1 || !g.vocabulary.ContainsAll(event.Tokens) {
 		return fmt.Errorf("an event of /completion has the tokens %v, expected one of the vocabulary", event.Tokens)
 	}
-	g.pending = g.speller.recoverTokens(event.Content, event.GeneratedCount-g.generatedCount, event.Tokens[0])
+	var isAmbiguous bool
+	if g.pending, isAmbiguous = g.speller.recoverTokens(event.Content, event.GeneratedCount-g.generatedCount, event.Tokens[0]); isAmbiguous {
+		return errAmbiguous
+	}
 	g.generatedCount, g.pendingLogprobs = event.GeneratedCount, g.convertEventLogprobs(event)
 	if g.cutAtStopToken() {
 		return g.releasePending(ctx, true)

@@ -53,6 +53,8 @@ type Request struct {
 	Biases          [][2]float64 `json:"logit_bias"`
 	TopLogprobCount int          `json:"n_probs"`
 	IsStreamed      bool         `json:"stream"`
+	Samplers        []string     `json:"samplers"`
+	Mirostat        *int         `json:"mirostat"`
 	Seed            uint32       `json:"seed"`
 	UsesCache       *bool        `json:"cache_prompt"`
 	// PollCount requests for /slots have followed it.
