@@ -85,7 +85,7 @@ func (c *cloudBucket) Put(ctx context.Context, key string, data []byte) error {
 
 func (c *cloudBucket) writeObject(ctx context.Context, key string, data []byte, ifAbsent bool) error {
 	return c.accessObject(key, func() error {
-		return c.bucket.WriteAll(ctx, key, data, &blob.WriterOptions{ContentType: "application/octet-stream", IfNotExist: ifAbsent})
+		return c.bucket.WriteAll(ctx, key, data, c.newWriterOptions(len(data), ifAbsent))
 	})
 }
 
