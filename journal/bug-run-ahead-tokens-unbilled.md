@@ -4,6 +4,6 @@
 
 **Fix.** A client that cancels a turn knows of it, so the turn is billed if it has tokens.
 
-**Still open.** Such a turn is also free if it is abandoned, and its client reads it later. A bill would also charge clients that got only a 503 and never returned. Keeping those tokens out of the log until the claim would close it. That was not built, because the runner would have to hold their blocks outside the index, for a loss of at most 5 s of tokens after an outage of the store.
+**Abandoned turns.** Such a turn stayed free if it was abandoned, and its client read it later. Its client holds the session's ID and can fetch the tokens, so [the rule](deferred-bills.md) now bills them, unless the turn is the session's first. That also charges a client that got only a 503 and never returns, for at most 5 s of tokens. Keeping them out of the log until the claim was not built, because the runner would have to hold their blocks outside the index.
 
-**Tests.** `TestTokensOfTurnCancelledBeforeItsStoredStartAreBilled`, and `TestTokensOfTurnAbandonedBeforeItsStoredStartAreBilled`, which is expected to fail.
+**Tests.** `TestTokensOfTurnCancelledBeforeItsStoredStartAreBilled` and `TestTokensOfTurnAbandonedBeforeItsStoredStartAreBilled`.

@@ -120,8 +120,8 @@ func TestKeyKeepsAbandonedStream(t *testing.T) {
 	waitForBill(t, cluster, 1, tokenCount)
 }
 
-// TestRetryKeepsBillOfDisconnectedRequest abandons a turn without a fault.
-func TestRetryKeepsBillOfDisconnectedRequest(t *testing.T) {
+// TestRetryCompletesBillOfDisconnectedRequest abandons a turn without a fault.
+func TestRetryCompletesBillOfDisconnectedRequest(t *testing.T) {
 	longtest.SkipUnlessEnabled(t)
 	t.Parallel()
 	const body = `{"model":"fake","prompt":"Hi","max_tokens":150}`
@@ -136,7 +136,6 @@ func TestRetryKeepsBillOfDisconnectedRequest(t *testing.T) {
 	gatewaytest.WaitUntil(t, "the turn has a token", func() bool { return member.GetStats().EventsDelivered > 0 })
 	connection.Close()
 	cluster.WaitForLog(`"outcome":"cancelled"`)
-	tokenCount := cluster.ListBilledTurns()[0].OutputTokens
 	newKeyedClient(t, cluster.StartGateway(nil)).sendRequest("POST /v1/completions", body).expectStatus(http.StatusOK).readBody()
-	waitForBill(t, cluster, 2, tokenCount+150)
+	waitForBill(t, cluster, 1, 150)
 }

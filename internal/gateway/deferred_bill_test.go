@@ -223,3 +223,36 @@ func TestChoicesHaveNoGapsBeforeTheirError(t *testing.T) {
 		}
 	}
 }
+
+func TestChoicesBeginInOrder(t *testing.T) {
+	t.Parallel()
+	client := newClient(t, gatewaytest.StartCluster(t, 3, 0).StartGateway(nil))
+	body := client.sendRequest("POST /v1/chat/completions", `{"model":"fake","messages":[{"role":"user","content":"Hi"}],"max_tokens":300,"n":128,"stream":true}`).readBody()
+	for index := 1; index < 128; index++ {
+		if strings.Index(body, fmt.Sprintf(`"index":%d,`, index)) < strings.Index(body, fmt.Sprintf(`"index":%d,`, index-1)) {
+			t.Fatalf("choice %d begins before choice %d", index, index-1)
+		}
+	}
+}
+
+// TestEndOfCachedSessionSparesLaterRequest names the session of an ended completion while another request continues it.
+func TestEndOfCachedSessionSparesLaterRequest(t *testing.T) {
+	t.Parallel()
+	for _, route := range []string{"POST /v1/sessions/ID/cancel", "DELETE /v1/sessions/ID"} {
+		t.Run(route, func(t *testing.T) {
+			t.Parallel()
+			member := gatewaytest.StartCluster(t, 3, 100).StartGateway(nil)
+			client, prompt := newClient(t, member), strings.Repeat("word ", 1000)
+			first := client.sendRequest("POST /v1/completions", fmt.Sprintf(`{"model":"fake","prompt":%q,"max_tokens":1}`, prompt))
+			first.readBody()
+			sessionID := first.Header.Get("Tandem-Session-Id")
+			defer startAfterToken(t, member, func() {
+				gatewaytest.WaitUntil(t, "the second turn has a token", func() bool { return member.GetStats().EventsDelivered > 2 })
+				client.sendRequest(strings.Replace(route, "ID", sessionID, 1), "").readBody()
+			})()
+			second := client.sendRequest("POST /v1/completions", fmt.Sprintf(`{"model":"fake","prompt":%q,"max_tokens":100}`, prompt+"and more"))
+			second.expectStatus(http.StatusOK).readBody()
+			expectEqualText(t, second.Header.Get("Tandem-Session-Id"), sessionID)
+		})
+	}
+}

@@ -10,6 +10,7 @@ import (
 	"cmp"
 	"context"
 	"crypto/tls"
+	"errors"
 	"fmt"
 	"log/slog"
 	"net"
@@ -32,6 +33,7 @@ import (
 	"github.com/caldera-inference/tandem/internal/member/retention"
 	"github.com/caldera-inference/tandem/internal/member/tenant"
 	"github.com/caldera-inference/tandem/internal/member/transport"
+	"github.com/caldera-inference/tandem/internal/member/usage"
 	"github.com/caldera-inference/tandem/internal/protocol/wire"
 	"github.com/caldera-inference/tandem/internal/store/objectstore"
 )
@@ -96,6 +98,8 @@ type Stats struct {
 
 // Gateway is one gateway member. It is safe for concurrent use.
 type Gateway struct {
+	// usage is nil without a store.
+	usage     *usage.Recorder
 	config    Config
 	cells     *cellpool.Pool
 	server    *httpstream.Server
@@ -164,9 +168,13 @@ func New(config Config) (*Gateway, error) {
 	var storedUsage *storesweep.Usage
 	if config.Store != nil {
 		storedUsage = storesweep.NewUsage(config.Store)
+		g.usage = usage.NewRecorder(config.Logger, nil)
+		g.usage.StartArchive(config.Store, config.Self.Name, func(ctx context.Context, key string, data []byte) error {
+			return config.Cells.GetFirstClient().AddUsageBacklog(ctx, key, data)
+		})
 	}
 	g.service = api.NewService(api.Config{
-		Store: config.Store, StoredUsage: storedUsage, IdleTimeout: config.IdleTimeout,
+		Store: config.Store, Usage: g.usage, StoredUsage: storedUsage, IdleTimeout: config.IdleTimeout,
 		Retention: g.retention, ListPendingSessions: openai.ListPendingSessions,
 		Cells: g.cells, Queue: g.queue, Streams: g.server, History: &g.history, Protection: config.Protection,
 		Keys: keys, Ledger: g.ledger, Logger: config.Logger, Registerer: config.Registerer, ImageHosts: config.ImageHosts,
@@ -232,6 +240,9 @@ func (g *Gateway) Run(ctx context.Context) error {
 	g.server.Shutdown(shutdown)
 	stopBackground()
 	group.Wait()
+	if g.usage != nil {
+		return errors.Join(serveError, g.usage.Flush())
+	}
 	return serveError
 }
 

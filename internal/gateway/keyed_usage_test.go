@@ -209,3 +209,20 @@ func TestJoinedRequestsAreBilledOnceThroughFailover(t *testing.T) {
 	requests.Wait()
 	waitForBill(t, cluster, 1, 100)
 }
+
+// TestKeyHasOneBill lets a key's turn be generated twice. The second must not give its tenant another sample.
+func TestKeyHasOneBill(t *testing.T) {
+	t.Parallel()
+	cluster := gatewaytest.StartCluster(t, 3, 0)
+	client := newKeyedClient(t, cluster.StartGateway(nil))
+	generateAndDelete := func(input string) (choices string) {
+		response := client.sendRequest("POST /v1/completions", fmt.Sprintf(`{"model":"fake-agent","prompt":%q,"max_tokens":3}`, input))
+		_, choices, _ = strings.Cut(response.expectStatus(http.StatusOK).readBody(), `"choices"`)
+		client.sendRequest("DELETE /v1/sessions/"+response.Header.Get("Tandem-Session-Id"), "").expectStatus(http.StatusNoContent).readBody()
+		return choices
+	}
+	expectEqualText(t, generateAndDelete("Hi"), generateAndDelete("Hi"))
+	expectFinalBill(t, cluster, 1, 3)
+	generateAndDelete("Another input")
+	expectFinalBill(t, cluster, 2, 6)
+}

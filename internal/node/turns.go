@@ -24,7 +24,7 @@ func recordTurnEvent(records *usage.Recorder, event RecentEvent) {
 			done.InputTokens, done.CachedTokens = 0, 0
 		}
 		records.AddRecord(usage.Record{
-			UID: turn.UID, After: turn.After, Key: event.Key, Model: turn.Model, RequestID: turn.Trace.RequestID, Tier: turn.Tier,
+			UID: cmp.Or(turn.KeyedBillID, turn.UID), After: turn.After, Key: event.Key, Model: turn.Model, RequestID: turn.Trace.RequestID, Tier: turn.Tier,
 			Outcome: outcome, InputTokens: done.InputTokens, CachedTokens: done.CachedTokens, OutputTokens: done.OutputTokens,
 			IsCopy: event.Kind == telemetry.EventTurnReplicated,
 		})

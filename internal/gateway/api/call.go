@@ -3,6 +3,7 @@ package api
 import (
 	"context"
 	"fmt"
+	"net/http"
 	"sync"
 	"time"
 
@@ -268,6 +269,9 @@ func (h *callHandler) endWithError(code wire.Code, message string) {
 	}
 	if h.isSelfContained {
 		err = err.MakeRetryable()
+	}
+	if code == wire.CodeSessionDeleted && h.Reply.Key != h.requestedKey { // The router has selected that session, not the client.
+		err.Status, err.Retryable = http.StatusServiceUnavailable, true
 	}
 	(*Call)(h).unregister()
 	h.mutex.Lock()

@@ -26,6 +26,7 @@ import (
 	"github.com/caldera-inference/tandem/internal/member/history"
 	"github.com/caldera-inference/tandem/internal/member/retention"
 	"github.com/caldera-inference/tandem/internal/member/tenant"
+	"github.com/caldera-inference/tandem/internal/member/usage"
 	"github.com/caldera-inference/tandem/internal/protocol/prefix"
 	"github.com/caldera-inference/tandem/internal/protocol/wire"
 	"github.com/caldera-inference/tandem/internal/store/objectstore"
@@ -42,7 +43,8 @@ type Config struct {
 	Cells   *cellpool.Pool
 	Queue   *queue.Runner
 	Streams *httpstream.Server
-	// Store and StoredUsage are nil without a store.
+	// Store, Usage and StoredUsage are nil without a store.
+	Usage       *usage.Recorder
 	Store       objectstore.Bucket
 	StoredUsage *storesweep.Usage
 	// IdleTimeout is the gateway's flag, which the headers of documents record.

@@ -129,7 +129,9 @@ func (s *Service) pollTurn(ctx context.Context, turn *observedTurn) {
 }
 
 // HasJustStalled is httpstream.Server.HasJustStalled.
-func (s *Service) HasJustStalled() bool { return s.config.Streams.HasJustStalled() }
+func (s *Service) HasJustStalled(arrivalTime time.Time) bool {
+	return s.config.Streams.HasJustStalled(arrivalTime)
+}
 
 // CallUntilAnswered repeats Call after each retryable error, until AbortOpenCalls.
 func (s *Service) CallUntilAnswered(owner tenant.Tenant, operation wire.Request) {

@@ -180,7 +180,7 @@ func (s *choiceSet) endChoice(client context.Context, turn *Turn, cause *api.Err
 	if cause == nil && !s.plan.IsStreamed {
 		turn.releaseContext()
 	} else {
-		turn.endTurn(classifyEnding(s.service, client.Err() != nil, cause, s.plan.IsStreamed))
+		turn.endTurn(turn.classifyEnding(client.Err() != nil, cause, s.plan.IsStreamed))
 	}
 }
 
@@ -196,7 +196,7 @@ func (s *choiceSet) collectChoices() (any, *api.Error) {
 		}
 	})
 	s.cleanups.Wait()
-	outcome := classifyEnding(s.service, client.Err() != nil, err, false)
+	outcome := s.turns[0].classifyEnding(client.Err() != nil, err, false)
 	for _, turn := range s.turns {
 		if turn.stopRenewals != nil {
 			s.cleanups.Go(func() { turn.endTurn(outcome) })
@@ -214,9 +214,9 @@ func (s *choiceSet) streamChoices(writer http.ResponseWriter) {
 	summaries := make([]Summary, s.plan.ChoiceCount)
 	err := s.runChoices(client, func() choiceReader {
 		call, summary, encoder := s.turns[len(s.turns)-1].Call, &summaries[len(s.turns)-1], s.format.NewChoiceEncoder(s.turns, s.plan)
+		buffer := encoder.AppendBegin(nil)
+		stream.Write(call, buffer) // OpenAI's Python SDK needs the first chunks in the order of their choices.
 		return func(ctx context.Context) *api.Error {
-			buffer := encoder.AppendBegin(nil)
-			stream.Write(call, buffer)
 			err := call.Collect(ctx, func(id uint64, entry *wire.Entry) {
 				if buffer = encoder.AppendEvent(buffer[:0], id, entry); encoder.GetSummary().Reason != wire.FinishCancelled {
 					stream.Write(call, buffer)

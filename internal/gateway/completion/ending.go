@@ -24,10 +24,10 @@ const (
 	endingFailed
 )
 
-// classifyEnding takes the error of a request, if it has one. isStreamed reports that the client may have received tokens.
-func classifyEnding(service *api.Service, isDisconnected bool, err *api.Error, isStreamed bool) ending {
+// classifyEnding takes the first error of the request of t, if it has one. isStreamed reports that the client may have received tokens.
+func (t *Turn) classifyEnding(isDisconnected bool, err *api.Error, isStreamed bool) ending {
 	switch {
-	case isDisconnected && service.HasJustStalled(): // The client has timed out.
+	case isDisconnected && t.service.HasJustStalled(t.arrivalTime): // The client has timed out.
 		return endingFailed
 	case isDisconnected:
 		return endingDisconnected
@@ -44,7 +44,7 @@ func classifyEnding(service *api.Service, isDisconnected bool, err *api.Error, i
 // EndRequest must precede the answer to a request that is not streamed, given its error if it has one. client ends
 // when the client has left. The result is the error that the client gets.
 func (t *Turn) EndRequest(client context.Context, err *api.Error) *api.Error {
-	outcome := classifyEnding(t.service, client.Err() != nil, err, false)
+	outcome := t.classifyEnding(client.Err() != nil, err, false)
 	if outcome == endingAnswered && t.lifetime.IsStored() {
 		if err = t.SettleBill(); err != nil {
 			outcome = endingFailed
@@ -62,7 +62,7 @@ func (t *Turn) EndStream(outcome api.Outcome) {
 	case api.OutcomeOverLimit:
 		t.endTurn(endingByTenant)
 	default:
-		t.endTurn(classifyEnding(t.service, outcome == api.OutcomeDisconnected, nil, true))
+		t.endTurn(t.classifyEnding(outcome == api.OutcomeDisconnected, nil, true))
 	}
 }
 

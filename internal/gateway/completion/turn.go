@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"net/http"
+	"time"
 
 	"github.com/zeebo/xxh3"
 
@@ -60,6 +61,8 @@ type Turn struct {
 	service   *api.Service
 	lifetime  wire.Lifetime
 	minTokens int
+	// arrivalTime is that of the request on this gateway.
+	arrivalTime time.Time
 	// hasKey reports that the request had an idempotency key, so that it may be repeated.
 	hasKey bool
 	// isDeferred reports that the turn has wire.Request.DefersBill, and has not been settled.
@@ -162,6 +165,7 @@ func openTurn(service *api.Service, request *api.Request, operation wire.Request
 
 		CreatedAt: cmp.Or(call.Reply.Turn.Trace.ArrivalTime, request.GetArrivalTime().Unix()),
 		service:   service, lifetime: operation.Lifetime, minTokens: operation.MinTokens, hasKey: idempotencyKey != "", isDeferred: operation.DefersBill,
+		arrivalTime: request.GetArrivalTime(),
 	}
 	if operation.NeedsTokens && len(call.Reply.Tokens) != call.Reply.Turn.InputTokens*wire.TokenSize {
 		err = api.NewError(wire.CodeSessionUnavailable, "return_token_ids has failed: the turn's node has not returned the tokens of its input")

@@ -9,6 +9,7 @@ import (
 func TestStallIsReportedUntilEachConnectionWasWritten(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		var server Server
+		arrivalTime := time.Now()
 		tickFor := func(duration time.Duration) {
 			for range duration / tickInterval {
 				time.Sleep(tickInterval)
@@ -16,7 +17,7 @@ func TestStallIsReportedUntilEachConnectionWasWritten(t *testing.T) {
 			}
 		}
 		expectStall := func(moment string, expected bool) {
-			if actual := server.HasJustStalled(); actual != expected {
+			if actual := server.HasJustStalled(arrivalTime); actual != expected {
 				t.Errorf("HasJustStalled is %t %s, expected %t", actual, moment, expected)
 			}
 		}
@@ -26,6 +27,9 @@ func TestStallIsReportedUntilEachConnectionWasWritten(t *testing.T) {
 		expectStall("before the first tick after a stall", true)
 		tickFor(keepAliveInterval)
 		expectStall("at the first keep-alive after a stall", true)
+		if server.HasJustStalled(time.Now()) {
+			t.Error("HasJustStalled is true for a request that has arrived after the stall")
+		}
 		tickFor(tickInterval)
 		expectStall("after that keep-alive", false)
 	})

@@ -100,11 +100,11 @@ func (s *Server) Flush() { s.writers.wakeWriters() }
 // CountStreams returns the number of streams that have not ended.
 func (s *Server) CountStreams() int { return int(s.activeCount.Load()) }
 
-// HasJustStalled reports whether a disconnect that is detected now may have happened while the process did not run.
-// Within keepAliveInterval, each connection has been written or watched.
-func (s *Server) HasJustStalled() bool {
+// HasJustStalled reports whether the client of a request with arrivalTime may have left while the process did not run.
+// Within minStall after that, it has read the waiting requests, and within keepAliveInterval it has detected each disconnect.
+func (s *Server) HasJustStalled(arrivalTime time.Time) bool {
 	isLate, stallEnd := s.isTickLate(), s.stallEnd.Load()
-	return isLate || (stallEnd != nil && time.Since(*stallEnd) < keepAliveInterval)
+	return isLate || (stallEnd != nil && time.Since(*stallEnd) < keepAliveInterval && arrivalTime.Sub(*stallEnd) < minStall)
 }
 
 func (s *Server) isTickLate() bool {

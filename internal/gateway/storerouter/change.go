@@ -23,6 +23,9 @@ func (p *procedure) changeSession(ctx context.Context, session *sessionstore.Ses
 		}
 		return &Result{Reply: status}
 	}
+	if refusal := p.billLastTurn(ctx, session); refusal != nil {
+		return refusal
+	}
 	err := p.environment.CallStore(ctx, func(ctx context.Context, store sessionstore.Store) error {
 		return write(store, ctx, session, p.environment.GetTime())
 	})

@@ -31,6 +31,8 @@ type Environment interface {
 	GetIdleTimeout(head *sessionstore.Header) (timeout time.Duration, isKnown bool)
 	// ListPendingSessions returns the keys of the sessions that keep the document with head from expiring.
 	ListPendingSessions(head *sessionstore.Header) []string
+	// RecordUsage bills the last turn of session, which has its Log and EndsWithDone.
+	RecordUsage(session *sessionstore.Session)
 	GetTime() time.Time
 	Sleep(ctx context.Context, duration time.Duration)
 }
@@ -198,6 +200,9 @@ func (p *procedure) answerAbsence(ctx context.Context, reply *wire.Reply, sessio
 func (p *procedure) prepareTurn(ctx context.Context, reply *wire.Reply, session *sessionstore.Session) Result {
 	if session.Head.IsLost {
 		return p.refuseLostSession(ctx, reply)
+	}
+	if refusal := p.billLastTurn(ctx, session); refusal != nil {
+		return *refusal
 	}
 	if refusal := p.removeFailedRecord(ctx, reply); refusal != nil {
 		return *refusal

@@ -9,7 +9,8 @@ import (
 
 // turnLines reduces the lines of one turn to its bill. The zero value has none.
 type turnLines struct {
-	// committed is the earliest line with IsCommitted, or nil. The others have the same counts.
+	// committed is the earliest line with IsCommitted and the most output, or nil. The others have the same counts,
+	// unless an idempotency key has had several turns.
 	committed *Line
 	legacy    legacyTurn
 }
@@ -17,9 +18,16 @@ type turnLines struct {
 func (t *turnLines) addLine(line Line) {
 	if !line.IsCommitted {
 		t.legacy.addLine(line)
-	} else if t.committed == nil || line.Time.Before(t.committed.Time) {
-		t.committed = &line
+		return
 	}
+	if other := t.committed; other != nil {
+		cachedCount := min(line.CachedTokens, other.CachedTokens) // A later turn finds the input of an earlier one.
+		if cmp.Or(cmp.Compare(other.OutputTokens, line.OutputTokens), line.Time.Compare(other.Time)) >= 0 {
+			line = *other
+		}
+		line.CachedTokens = cachedCount
+	}
+	t.committed = &line
 }
 
 // getBilledLine returns the zero value for a turn without a record.

@@ -5,6 +5,7 @@
 package usage
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -35,6 +36,8 @@ const recordMessage = "usage"
 
 // Record is the usage of one turn.
 type Record struct {
+	// Time, unless it is zero, replaces that of AddRecord.
+	Time time.Time
 	// UID and After identify the turn.
 	UID   wire.UID
 	After uint64
@@ -46,7 +49,7 @@ type Record struct {
 	// Outcome is the finish reason, or the error code of a turn that its input has ended.
 	Outcome                                 string
 	InputTokens, CachedTokens, OutputTokens int
-	// IsCopy marks the record of a follower. The metrics omit it, and a full queue drops it.
+	// IsCopy marks the record of a follower or of a gateway. The metrics omit it, and a full queue drops it.
 	IsCopy bool
 }
 
@@ -102,7 +105,7 @@ func (r *Recorder) AddRecord(record Record) {
 		r.tokens.WithLabelValues(tenantName, record.Model, "cached").Add(float64(record.CachedTokens))
 		r.tokens.WithLabelValues(tenantName, record.Model, "output").Add(float64(record.OutputTokens))
 	}
-	line := slog.NewRecord(time.Now(), slog.LevelInfo, recordMessage, 0)
+	line := slog.NewRecord(cmp.Or(record.Time, time.Now()), slog.LevelInfo, recordMessage, 0)
 	line.Add(
 		"id", fmt.Sprintf("%016x-%d", uint64(record.UID), record.After),
 		"tenant", tenantName, "session", sessionID, "request_id", record.RequestID,

@@ -12,6 +12,13 @@ func (o *owner) defersBill(turn *sessionlog.Turn) bool {
 	return o.claim.IsBillDeferred() && turn.Index == o.session.log.CountTurns()-1
 }
 
+// hasOnlyUnnamedTurn reports whether an unanswered request has continued the cache of ended ones. A client that names the
+// session then means one of those.
+func (o *owner) hasOnlyUnnamedTurn() bool {
+	log := &o.session.log
+	return o.claim.IsSecret() && log.CountTurns() > 1 && log.CountVisibleTurns() <= 1 && !log.HasStoredTurn()
+}
+
 // resolveDeferral applies request, which refers to turn, to a deferred bill.
 func (o *owner) resolveDeferral(request *wire.Request, turn *sessionlog.Turn) {
 	if !o.defersBill(turn) {

@@ -22,6 +22,8 @@ func (s *Session) ServeCall(c *call.Call) {
 		c.SendRetry(s.record)
 	case s.isInMissingStore() || (s.node.Storage.IsMissing() && c.StartsTurn() && s.log.HasStoredTurn()):
 		s.owner.refuseWithoutStore(c)
+	case (request.Operation == wire.OperationDelete || request.Operation == wire.OperationCancel) && s.owner.hasOnlyUnnamedTurn():
+		s.owner.queueReply(c, wire.Reply{Code: wire.CodeNotFound})
 	case request.Operation == wire.OperationDelete:
 		s.serveDelete(c)
 	case s.owner.ending != nil || s.log.IsClosed() || s.owner.writer.HasConflict():

@@ -3,8 +3,10 @@ package session
 import (
 	"cmp"
 	"math"
+	"slices"
 
 	"github.com/caldera-inference/tandem/internal/node/telemetry"
+	"github.com/caldera-inference/tandem/internal/protocol/replica"
 	"github.com/caldera-inference/tandem/internal/protocol/wire"
 )
 
@@ -15,6 +17,9 @@ import (
 // In a session of the store, a turn is lost with its nodes until its end is stored. The owner therefore also
 // waits for that write (rule S1), and for the end of a deferral (rule B1). The followers wait for the owner's bill.
 
+// keyedIDProtocolVersion is the first whose nodes know wire.Turn.KeyedBillID.
+const keyedIDProtocolVersion = 6
+
 // getTurnState returns the wire.Checkpoint.Turn for the next Append.
 func (o *owner) getTurnState() wire.TurnState {
 	state := wire.TurnState{FirstUnbilledTurn: o.session.firstUnbilledTurn}
@@ -24,18 +29,22 @@ func (o *owner) getTurnState() wire.TurnState {
 	return state
 }
 
-// reportUsage bills the committed turns that end at or before the event eventLimit, and reports whether there were any.
-// waivedTurn is wire.TurnState.WaivedTurn.
-func (s *Session) reportUsage(eventLimit uint64, waivedTurn uint32) (hasEndedTurn bool) {
+func (s *Session) hasUnbilledEnd() bool {
 	index := int(s.firstUnbilledTurn) - 1
-	if index < 0 || index >= s.log.CountTurns() || s.log.GetTurn(index).DoneID == 0 {
+	return index >= 0 && index < s.log.CountTurns() && s.log.GetTurn(index).DoneID != 0
+}
+
+// reportUsage bills the committed turns that end at or before the event eventLimit, and reports whether there were any.
+func (s *Session) reportUsage(eventLimit uint64, ownerState *wire.TurnState) (hasEndedTurn bool) {
+	if !s.hasUnbilledEnd() {
 		return false
 	}
+	index := int(s.firstUnbilledTurn) - 1
 	kind := telemetry.EventTurnReplicated
 	if s.owner != nil {
 		kind = telemetry.EventTurnFinished
 	}
-	nextIndex := s.reporter.ReportBilledTurns(kind, index, min(s.log.CountEventsBefore(s.committedLength), eventLimit), int(waivedTurn)-1)
+	nextIndex := s.reporter.ReportBilledTurns(kind, index, min(s.log.CountEventsBefore(s.committedLength), eventLimit), ownerState)
 	s.firstUnbilledTurn = uint32(nextIndex + 1)
 	return nextIndex > index
 }
@@ -47,19 +56,28 @@ func (s *Session) reportReplicatedUsage(ownerState *wire.TurnState) {
 	if index := max(int(ownerState.FirstUnbilledTurn)-1, 0); index < s.log.CountTurns() {
 		eventLimit = s.log.GetTurn(index).After
 	}
-	s.reportUsage(eventLimit, ownerState.WaivedTurn)
+	s.reportUsage(eventLimit, ownerState)
 }
 
 // reportCommittedUsage is the owner's reportUsage. The next Append tells the followers of the commit.
 func (o *owner) reportCommittedUsage() {
+	s := o.session
+	if !s.hasUnbilledEnd() || s.isInMissingStore() {
+		return
+	}
 	eventLimit := o.writer.GetEventLimit()
 	if o.claim.IsBillDeferred() {
-		eventLimit = min(eventLimit, o.session.log.GetLastTurn().After)
+		eventLimit = min(eventLimit, s.log.GetLastTurn().After)
 	}
-	if !o.session.isInMissingStore() && o.session.reportUsage(eventLimit, o.claim.GetWaivedTurn()) {
+	if s.firstUnbilledTurn == 1 {
+		o.claim.SetUsesKeyedID(!slices.ContainsFunc(o.followers.ListFollowers(), func(follower *replica.Progress) bool {
+			return !s.node.Peers.Speaks(follower.ID, keyedIDProtocolVersion)
+		}))
+	}
+	if state := o.getTurnState(); s.reportUsage(eventLimit, &state) {
 		o.usageAppendIndex = o.followers.GetNextIndex()
 		o.requestAppend()
-		if n := o.session.node; !n.Health.IsEvacuating() {
+		if n := s.node; !n.Health.IsEvacuating() {
 			n.Waitlist.OfferSlot() // The buddy has freed its capacity too by now.
 		}
 	}

@@ -89,9 +89,11 @@ type TurnReport struct {
 	// UID and After identify the turn for all time.
 	UID   wire.UID
 	After uint64
-	Model string
-	Trace wire.Trace
-	Tier  wire.Tier
+	// KeyedBillID, unless 0, replaces UID in the usage record.
+	KeyedBillID wire.UID
+	Model       string
+	Trace       wire.Trace
+	Tier        wire.Tier
 	// Done is set for EventTurnFinished and EventTurnReplicated, without its State.
 	Done wire.Done
 }

@@ -2,22 +2,20 @@ package telemetry
 
 import "github.com/caldera-inference/tandem/internal/protocol/wire"
 
-// errorCodes holds what the readers of a billed turn get instead of its done event.
-var errorCodes = map[wire.Abandonment]wire.Code{
-	wire.AbandonmentRestoreFailed: wire.CodeRestoreFailed, wire.AbandonmentInvalidInput: wire.CodeInvalidRequest,
-}
-
 // ReportBilledTurns reports an event of kind for each billed turn from index firstTurn on that ends
-// within the first committedEvents, except the one with index waivedTurn. It returns the index of the first turn that does not end there.
-func (r *Reporter) ReportBilledTurns(kind EventKind, firstTurn int, committedEvents uint64, waivedTurn int) (nextTurn int) {
+// within the first committedEvents, as ownerState describes it. It returns the index of the first turn that does not end there.
+func (r *Reporter) ReportBilledTurns(kind EventKind, firstTurn int, committedEvents uint64, ownerState *wire.TurnState) (nextTurn int) {
 	for nextTurn = firstTurn; nextTurn < r.log.CountTurns(); nextTurn++ {
 		turn := r.log.GetTurn(nextTurn)
 		if turn.DoneID == 0 || turn.DoneID > committedEvents {
 			break
 		}
 		event := r.newTurnEvent(kind, turn)
-		event.Cause = Cause(errorCodes[event.Turn.Done.Abandonment])
-		if event.Turn.Done.IsBilled() && nextTurn != waivedTurn {
+		event.Cause = Cause(event.Turn.Done.GetErrorCode())
+		if ownerState.UsesKeyedID {
+			event.Turn.KeyedBillID = r.log.ReadRequest(turn).KeyedBillID
+		}
+		if event.Turn.Done.IsBilled() && nextTurn+1 != int(ownerState.WaivedTurn) {
 			r.Report(event)
 		}
 	}

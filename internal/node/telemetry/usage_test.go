@@ -27,7 +27,7 @@ func TestOnlyCommittedTurnsAreReported(t *testing.T) {
 	}{{0, 2, nil}, {0, 3, []uint64{0}}, {0, 5, []uint64{0}}, {0, 6, []uint64{0, 3}}, {1, 6, []uint64{3}}} {
 		var afters []uint64
 		reporter.Report = func(event telemetry.Event) { afters = append(afters, event.Turn.After) }
-		nextTurn := reporter.ReportBilledTurns(telemetry.EventTurnFinished, test.firstTurn, test.committedEvents, -1)
+		nextTurn := reporter.ReportBilledTurns(telemetry.EventTurnFinished, test.firstTurn, test.committedEvents, &wire.TurnState{})
 		nodetest.RequireEqual(t, fmt.Sprintf("turns of %+v", test), afters, test.expectedAfters)
 		nodetest.RequireEqual(t, fmt.Sprintf("nextTurn of %+v", test), nextTurn, test.firstTurn+len(afters))
 	}
@@ -50,7 +50,7 @@ func TestOutcomeOfEachAbandonment(t *testing.T) {
 			s.Log.AppendEntry(&wire.Entry{Kind: wire.EntryDone, Done: wire.Done{Reason: wire.FinishCancelled, OutputTokens: tokenCount, Abandonment: abandonment}})
 			reporter := telemetry.NewReporter(&n.Recorder, "tenant/id", &wire.Record{}, &s.Log)
 			reporter.Report = func(event telemetry.Event) { causes[tokenCount] = event.Cause }
-			reporter.ReportBilledTurns(telemetry.EventTurnFinished, 0, s.Log.CountEvents(), -1)
+			reporter.ReportBilledTurns(telemetry.EventTurnFinished, 0, s.Log.CountEvents(), &wire.TurnState{})
 		}
 		nodetest.RequireEqual(t, fmt.Sprint("causes of abandonment ", abandonment), causes, expected)
 	}

@@ -54,6 +54,18 @@ func (d *Done) IsBilled() bool {
 	}
 }
 
+// GetErrorCode returns what the readers of a billed turn get instead of d, or CodeOK.
+func (d *Done) GetErrorCode() Code {
+	switch d.Abandonment {
+	case AbandonmentRestoreFailed:
+		return CodeRestoreFailed
+	case AbandonmentInvalidInput:
+		return CodeInvalidRequest
+	default:
+		return CodeOK
+	}
+}
+
 // MinDeferralTimeout is the least time for which an owner defers the bill of an ended turn without a renewal.
 const MinDeferralTimeout = 10 * time.Second
 
@@ -69,6 +81,9 @@ type TurnState struct {
 	IsBillDeferred bool `cbor:"900,keyasint,omitempty"`
 	// WaivedTurn is the number, from 1, of the latest turn whose deferred bill was waived, or 0.
 	WaivedTurn uint32 `cbor:"901,keyasint,omitempty"`
+	// UsesKeyedID reports that the usage record of the first turn has its Turn.KeyedBillID. That needs protocol 6 on
+	// each node that writes the record.
+	UsesKeyedID bool `cbor:"902,keyasint,omitempty"`
 	// IdleFor is the elapsed part of the idle timeout, and ReaderWait the time that an interrupted
 	// reader has left to return. Both are 0 while a turn runs.
 	IdleFor    time.Duration `cbor:"10,keyasint,omitempty"`
@@ -95,11 +110,14 @@ func (s *TurnState) encode(buffer []byte, isFollowed bool) []byte {
 	if *s == (TurnState{}) && !isFollowed {
 		return buffer
 	}
-	deferral := uint64(s.WaivedTurn) << 1
+	bill := uint64(s.WaivedTurn) << 2
 	if s.IsBillDeferred {
-		deferral |= 1
+		bill |= 1
 	}
-	for _, value := range [...]uint64{uint64(s.Claim), uint64(s.UnreadFor), deferral, uint64(s.FirstUnbilledTurn)} {
+	if s.UsesKeyedID {
+		bill |= 2
+	}
+	for _, value := range [...]uint64{uint64(s.Claim), uint64(s.UnreadFor), bill, uint64(s.FirstUnbilledTurn)} {
 		buffer = binary.AppendUvarint(buffer, value)
 	}
 	if s.IdleFor == 0 && s.ReaderWait == 0 && s.StoredCount == 0 && !isFollowed {
@@ -116,8 +134,8 @@ func (s *TurnState) decode(d *decoder) {
 	*s = TurnState{}
 	if len(d.data) > 0 {
 		s.Claim, s.UnreadFor = Claim(d.readInt()), CoarseDuration(d.readUvarint())
-		deferral := d.readUvarint()
-		s.IsBillDeferred, s.WaivedTurn = deferral&1 != 0, uint32(deferral>>1)
+		bill := d.readUvarint()
+		s.IsBillDeferred, s.UsesKeyedID, s.WaivedTurn = bill&1 != 0, bill&2 != 0, uint32(bill>>2)
 		s.FirstUnbilledTurn = uint32(d.readUvarint())
 	}
 	if len(d.data) > 0 {

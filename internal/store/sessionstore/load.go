@@ -68,6 +68,8 @@ func (s Store) readChain(ctx context.Context, session *Session, chain []link, ne
 		return err
 	}
 	session.Head, session.UsedAt = head.Header, chain[len(chain)-1].ModTime.Add(-head.IdleFor)
+	// An erasure is a snapshot, and the start and the end of a residency add no entries.
+	session.EndsWithDone = head.IsResidencyOpen() && !head.IsRunning && !head.IsSnapshot() && len(head.Entries) > 0
 	if head.NeedsPurge { // Its writer may have failed. Every other writer loads first, so only the last object can need this.
 		if err := s.emptyObjects(ctx, chain, last); err != nil {
 			return err

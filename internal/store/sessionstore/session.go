@@ -18,6 +18,8 @@ type Session struct {
 	Head Header
 	// UsedAt is the last use that the store has recorded, by its own clock.
 	UsedAt time.Time
+	// EndsWithDone reports that the last object has the end of a turn, which the residency Head.Writer has run.
+	EndsWithDone bool
 	// Log is empty unless the session exists.
 	Log sessionlog.Log
 }
@@ -116,7 +118,7 @@ func (s *Session) newNextObject(now time.Time) *Object {
 func (s Store) extendSession(ctx context.Context, session *Session, object *Object) error {
 	err := s.Write(ctx, object)
 	if err == nil {
-		session.Head = object.Header
+		session.Head, session.EndsWithDone = object.Header, false
 	}
 	return err
 }

@@ -135,6 +135,9 @@ func (c *storeCall) GetIdleTimeout(*sessionstore.Header) (timeout time.Duration,
 // ListPendingSessions implements storerouter.Environment.
 func (c *storeCall) ListPendingSessions(*sessionstore.Header) []string { return nil }
 
+// RecordUsage implements storerouter.Environment. The model's bills are those of the nodes.
+func (*storeCall) RecordUsage(*sessionstore.Session) {}
+
 // GetTime implements storerouter.Environment.
 func (c *storeCall) GetTime() time.Time { return c.world.getWallTime() }
 

@@ -10,7 +10,6 @@ import (
 	"github.com/caldera-inference/tandem/engine/fake"
 	"github.com/caldera-inference/tandem/internal/node/nodeconfig"
 	"github.com/caldera-inference/tandem/internal/protocol/wire"
-	"github.com/caldera-inference/tandem/internal/testtools/knownissue"
 )
 
 const storedKey = "0/session-0"
@@ -127,14 +126,11 @@ func TestTokensOfTurnCancelledBeforeItsStoredStartAreBilled(t *testing.T) {
 	})
 }
 
-// The turn is free because its client may never return, but its tokens stay readable.
 func TestTokensOfTurnAbandonedBeforeItsStoredStartAreBilled(t *testing.T) {
 	runStoreScript(t, nil, func(w *world) {
-		var violations []string
-		if w.countBillsAfterRefusal(func() { w.runFor(w.config.AbandonTimeout) }) != 1 {
-			violations = append(violations, "29 delivered tokens are not billed")
+		if count := w.countBillsAfterRefusal(func() { w.runFor(w.config.AbandonTimeout) }); count != 1 {
+			w.failCheck("wrong usage record", "the turn has %d bills, expected 1", count)
 		}
-		knownissue.Issue{Violation: "are not billed$"}.CheckViolations(t, violations...)
 	})
 }
 

@@ -88,6 +88,11 @@ func (c *Call) BuildTurn(log *sessionlog.Log) (*wire.Turn, wire.Reply) {
 		return nil, refusal
 	}
 	turn.Context.Suffix = wire.EncodeTokens(input)
+	if turn.KeyedNonce != 0 {
+		if turn.KeyedBillID = deriveKeyedBillID(request, turn); c.needsRandomSeed() {
+			turn.Seed = uint64(turn.KeyedBillID)
+		}
+	}
 	if refusal := checkQuota(settings, request, log, turn); refusal.Code != wire.CodeOK {
 		return nil, refusal
 	}

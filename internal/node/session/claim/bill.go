@@ -8,8 +8,8 @@ import (
 // IsBillDeferred reports whether the last turn has wire.Request.DefersBill, and is neither settled nor waived.
 func (t *Tracker) IsBillDeferred() bool { return t.isDeferred }
 
-// GetWaivedTurn returns wire.TurnState.WaivedTurn.
-func (t *Tracker) GetWaivedTurn() uint32 { return t.waivedTurn }
+// SetUsesKeyedID sets wire.TurnState.UsesKeyedID.
+func (t *Tracker) SetUsesKeyedID(usesKeyedID bool) { t.usesKeyedID = usesKeyedID }
 
 func (t *Tracker) deferBill() {
 	t.isDeferred, t.isKeyed = true, t.log.ReadRequest(t.log.GetLastTurn()).KeyedNonce != 0

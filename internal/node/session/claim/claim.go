@@ -72,9 +72,9 @@ type Tracker struct {
 	state     state
 	// isWithheld reports that the client has received no token, and has not left.
 	isWithheld bool
-	// isDeferred and waivedTurn are those of wire.TurnState. isKeyed reports that a deferred turn has an idempotency key.
-	isDeferred, isKeyed bool
-	waivedTurn          uint32
+	// isDeferred, waivedTurn and usesKeyedID are those of wire.TurnState. isKeyed reports that a deferred turn has an idempotency key.
+	isDeferred, isKeyed, usesKeyedID bool
+	waivedTurn                       uint32
 	// settledTurn is the number, from 1, of the last turn whose bill no late repetition of its request may defer.
 	settledTurn int
 	// readAt is the start of the timeout, and presentAt the last time at which a reader may have existed.
@@ -92,7 +92,8 @@ func NewTracker(now clock.Running, log *sessionlog.Log, abandonTimeout time.Dura
 	if previous.Claim == wire.ClaimWithheld {
 		t.state, t.isWithheld = stateClaimed, true
 	}
-	if t.waivedTurn = previous.WaivedTurn; previous.IsBillDeferred {
+	t.waivedTurn, t.usesKeyedID = previous.WaivedTurn, previous.UsesKeyedID
+	if previous.IsBillDeferred {
 		t.deferBill()
 	}
 	t.resumeTimeout(now, previous.UnreadFor.ToDuration())
@@ -107,7 +108,7 @@ func (t *Tracker) resumeTimeout(now clock.Running, unreadFor time.Duration) {
 
 // SaveState sets the fields of saved that NewTracker reads.
 func (t *Tracker) SaveState(now clock.Running, saved *wire.TurnState) {
-	saved.IsBillDeferred, saved.WaivedTurn = t.isDeferred, t.waivedTurn
+	saved.IsBillDeferred, saved.WaivedTurn, saved.UsesKeyedID = t.isDeferred, t.waivedTurn, t.usesKeyedID
 	if t.log.IsRunning() || t.isDeferred {
 		saved.Claim = wireClaims[t.state]
 		if t.IsClaimed() && t.isWithheld {
@@ -246,12 +247,15 @@ func (t *Tracker) Reconcile(now clock.Running, presence Presence) (cause wire.Ab
 }
 
 func (t *Tracker) getAbandonment() wire.Abandonment {
-	switch {
+	switch turn := t.log.GetLastTurn(); {
+	// The tokens that ran ahead of the claim stay readable, in a session of the session API whose ID its client holds.
+	case !t.IsClaimed() && turn.Index > 0 && t.log.CountOutputTokens() > 0 && !turn.HasSource && turn.Lifetime == wire.LifetimeDefault:
+		return wire.AbandonmentNone
 	case !t.IsClaimed():
 		return wire.AbandonmentUnclaimed
 	case !t.isResumable() || t.isWithheld:
 		return wire.AbandonmentGatewayLost
-	case t.log.GetLastTurn().Lifetime == wire.LifetimeReplayable:
+	case turn.Lifetime == wire.LifetimeReplayable:
 		return wire.AbandonmentUnread
 	default:
 		return wire.AbandonmentNone
