@@ -36,6 +36,7 @@ import (
 	"github.com/caldera-inference/tandem/internal/member/usage"
 	"github.com/caldera-inference/tandem/internal/protocol/wire"
 	"github.com/caldera-inference/tandem/internal/store/objectstore"
+	"github.com/caldera-inference/tandem/internal/store/witness"
 )
 
 // shutdownTimeout is the time that clients get to take their last event.
@@ -112,7 +113,8 @@ type Gateway struct {
 	pauses    prometheus.Histogram
 	stalls    prometheus.Counter
 	history   history.Recorder
-	// storeRunner is nil without a store. storeMismatch describes a member with another store, or is "".
+	// storeGuard and storeRunner are nil without a store. storeMismatch describes a member with another store, or is "".
+	storeGuard    *witness.Guard
 	storeRunner   *storesweep.Runner
 	storeMismatch atomic.Value
 	// sweptLossCount counts the lost sessions that the sweepers have found.
@@ -148,6 +150,10 @@ func New(config Config) (*Gateway, error) {
 	g := &Gateway{config: config, keys: keys, ledger: tenant.NewLedger(config.Self.ID), drainStarted: make(chan struct{})}
 	g.renamed, g.retention = make(chan struct{}), retention.NewTracker(config.IdleTimeout)
 	g.membersKnown = make(chan struct{})
+	if config.Store != nil {
+		g.storeGuard = witness.New(config.Store, config.Self, func() {})
+		config.Store, g.config.Store = g.storeGuard, g.storeGuard
+	}
 	g.origins, err = newOriginPolicy(config.AllowedOrigins, keys != nil)
 	if err != nil {
 		return nil, err
@@ -208,6 +214,7 @@ func (g *Gateway) Run(ctx context.Context) error {
 	group.Go(func() { g.cells.Run(background) })
 	group.Go(func() { g.service.FollowTurns(background) })
 	if g.storeRunner != nil {
+		group.Go(func() { g.storeGuard.Run(background) })
 		group.Go(func() { g.storeRunner.Run(background) })
 	}
 	if g.keys != nil {

@@ -100,6 +100,7 @@ func (g *Gateway) isKeptInStore(ctx context.Context, key string) bool {
 func (g *Gateway) observeStoreMembers(members []*wire.Member) {
 	self := &g.config.Self
 	if g.storeRunner != nil {
+		g.storeGuard.SetMembers(members)
 		g.storeRunner.SetElected(!slices.ContainsFunc(members, func(member *wire.Member) bool {
 			return member.Kind == wire.KindGateway && member.Store == self.Store && member.ID < self.ID
 		}))

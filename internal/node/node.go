@@ -28,6 +28,7 @@ import (
 	"github.com/caldera-inference/tandem/internal/protocol/clock"
 	"github.com/caldera-inference/tandem/internal/protocol/wire"
 	"github.com/caldera-inference/tandem/internal/store/objectstore"
+	"github.com/caldera-inference/tandem/internal/store/witness"
 )
 
 const (
@@ -65,6 +66,7 @@ type Node struct {
 	config      Config
 	store       *blockstore.Store
 	cacheFile   *cachefile.File // nil without a disk cache
+	storeGuard  *witness.Guard  // nil without a store
 	events      *eventRecorder
 	environment *environment
 	drain       drainState
@@ -106,6 +108,7 @@ func New(config Config) (*Node, error) {
 		drain:     drainState{started: make(chan struct{})},
 	}
 	if config.Store != nil {
+		n.storeGuard = witness.New(config.Store, config.Session.Self, n.updateStoreProblem)
 		n.events.usage.StartArchive(config.Store, config.Session.Self.Name, config.Directory.AddUsageBacklog)
 	}
 	n.environment = newEnvironment(n)
@@ -145,6 +148,9 @@ func (n *Node) Run(ctx context.Context) error {
 	tasks.Go(func() { n.events.runLogger(ctx) })
 	tasks.Go(func() { n.publishUsage(ctx) })
 	tasks.Go(func() { n.trimStore(ctx) })
+	if n.storeGuard != nil {
+		tasks.Go(func() { n.storeGuard.Run(ctx) })
+	}
 
 	var err error
 	select {
@@ -174,6 +180,9 @@ func (n *Node) setRegistration(registration wire.Registration, validUntil time.T
 }
 
 func (n *Node) setMembers(members []*wire.Member) {
+	if n.storeGuard != nil {
+		n.storeGuard.SetMembers(members)
+	}
 	n.environment.SetMembers(members)
 	n.driver.Update(func(now clock.Monotonic) {
 		n.memberCount = len(members)

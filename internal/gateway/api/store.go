@@ -14,15 +14,16 @@ import (
 	"github.com/caldera-inference/tandem/internal/member/tenant"
 	"github.com/caldera-inference/tandem/internal/protocol/sessionlog"
 	"github.com/caldera-inference/tandem/internal/protocol/wire"
+	"github.com/caldera-inference/tandem/internal/store/objectstore"
 	"github.com/caldera-inference/tandem/internal/store/sessionstore"
 )
 
 const (
-	// storeTimeout limits one load or change of a stored session.
+	// storeTimeout limits how long one load or change of a stored session may be without progress.
 	storeTimeout = 7500 * time.Millisecond
-	// finishTimeout limits how long the store can delay the error of a stream.
+	// finishTimeout replaces it for the error of a stream.
 	finishTimeout = 2 * time.Second
-	// maxTenantStoreCalls of one tenant's loads and changes run at once, which bounds their memory.
+	// maxTenantStoreCalls of one tenant's loads and changes run at once.
 	maxTenantStoreCalls = 64
 )
 
@@ -32,10 +33,11 @@ type storeEnvironment struct {
 	service *Service
 	key     string
 	handler cellpool.Handler
+	timeout time.Duration
 }
 
 func (s *Service) newStoreEnvironment(key string, handler cellpool.Handler) storeEnvironment {
-	return storeEnvironment{s.config.Cells, s, key, handler}
+	return storeEnvironment{s.config.Cells, s, key, handler, storeTimeout}
 }
 
 func (e storeEnvironment) RouteToCell(ctx context.Context, request wire.Request) *wire.Reply {
@@ -43,7 +45,7 @@ func (e storeEnvironment) RouteToCell(ctx context.Context, request wire.Request)
 }
 
 func (e storeEnvironment) CallStore(parent context.Context, call func(context.Context, sessionstore.Store) error) error {
-	ctx, cancel := context.WithTimeout(parent, storeTimeout)
+	ctx, cancel := objectstore.WithStallTimeout(parent, e.timeout)
 	defer cancel()
 	tenantName, _ := tenant.SplitKey(e.key)
 	window := e.service.shares.getShare(tenantName).storeWindow
@@ -145,9 +147,9 @@ func endsResidency(code wire.Code) bool {
 
 // finishFromStore gives the call the result of storerouter.FinishStream.
 func (c *Call) finishFromStore(cursor uint64, code wire.Code, message string) {
-	ctx, cancel := context.WithTimeout(c.service.serving, finishTimeout)
-	defer cancel()
-	result := storerouter.FinishStream(ctx, c.service.newStoreEnvironment(c.Reply.Key, nil), c.Reply, cursor, &wire.Reply{Code: code, Message: message})
+	environment := c.service.newStoreEnvironment(c.Reply.Key, nil)
+	environment.timeout = finishTimeout
+	result := storerouter.FinishStream(c.service.serving, environment, c.Reply, cursor, &wire.Reply{Code: code, Message: message})
 	handler := (*callHandler)(c)
 	if result.Session == nil {
 		c.endEvents(func() { handler.endWithError(result.Code, result.Message) })

@@ -58,6 +58,14 @@ func (s *Store) Create(ctx context.Context, key string, data []byte) error {
 	return s.Memory.Create(ctx, key, data)
 }
 
+// Put implements objectstore.Bucket.
+func (s *Store) Put(ctx context.Context, key string, data []byte) error {
+	if s.IsDown.Load() {
+		return errStoreDown
+	}
+	return s.Memory.Put(ctx, key, data)
+}
+
 // List implements objectstore.Bucket.
 func (s *Store) List(ctx context.Context, prefix string) iter.Seq2[objectstore.Object, error] {
 	if s.IsDown.Load() {

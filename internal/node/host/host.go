@@ -15,6 +15,7 @@ import (
 	"github.com/caldera-inference/tandem/internal/node/generation"
 	"github.com/caldera-inference/tandem/internal/node/health"
 	"github.com/caldera-inference/tandem/internal/node/memory"
+	"github.com/caldera-inference/tandem/internal/node/peers"
 	"github.com/caldera-inference/tandem/internal/node/planner"
 	"github.com/caldera-inference/tandem/internal/node/session"
 	"github.com/caldera-inference/tandem/internal/node/session/call"
@@ -40,6 +41,7 @@ type Host struct {
 	tokenRate         tokenRate
 	ticks, rebalances link.Schedule
 	rateReports       link.Schedule
+	evictionPermit    [2]bool
 	restartEngine     func(cause error)
 	uids              []wire.UID // reused for each batch
 }
@@ -149,6 +151,12 @@ func (h *Host) HandleStoreJob(now clock.Monotonic, job *storage.Job) {
 	}
 }
 
+// SetStoreCopy is storage.Client.SetCopy.
+func (h *Host) SetStoreCopy(now clock.Monotonic, isCopy bool) {
+	h.setTime(now)
+	h.services.Storage.SetCopy(isCopy)
+}
+
 // HandleOutputs takes the engine's events, and the references to their blocks.
 func (h *Host) HandleOutputs(now clock.Monotonic, outputs []generation.Output) {
 	h.setTime(now)
@@ -238,6 +246,7 @@ func (h *Host) runTick() {
 	n.Copier.ExpireRequests()
 	h.dispatcher.intake.ExpireFetches()
 	h.dispatcher.intake.ProbeSlowJobs()
+	n.Storage.RunTick()
 	h.dispatcher.measurePrefill()
 	n.Peers.WatchPeers()
 	if counts := n.Peers.GetCounts(); n.Peers.IsContended() || counts.ContendedPartners > counts.Partners/contendedPartnerDivisor {
@@ -247,10 +256,23 @@ func (h *Host) runTick() {
 	n.Memory.ExpireCaches(h.handleEviction)
 	if n.Storage.IsOn() {
 		n.Memory.EvictResidencies(h.handleEviction)
+		h.updateEvictionPermit()
 	}
 	n.Hints.PublishHints(n.Now.Running, n.Pacer.IsThrottled())
 	if h.rebalances.Advance(n.Now.Monotonic, planner.RebalanceInterval) && !n.Health.IsEvacuating() {
 		h.startRebalanceMoves()
+	}
+}
+
+// updateEvictionPermit wakes the sessions that have waited for storage.Client.MayEvict.
+func (h *Host) updateEvictionPermit() {
+	n := h.services
+	n.Storage.SetDisputed(slices.ContainsFunc(n.Peers.ListPeers(), func(p *peers.Peer) bool {
+		return p.IsReachable() && p.Member.Store != "" && p.Load.Has(wire.LoadLacksStore)
+	}))
+	if permit := [2]bool{n.Storage.MayEvict(false), n.Storage.MayEvict(true)}; permit != h.evictionPermit {
+		h.evictionPermit = permit
+		h.sessions.RequestSweep()
 	}
 }
 

@@ -42,7 +42,9 @@ func (o *owner) reconcileLifetime() clock.Monotonic {
 	}
 	timeout, action := s.idleTimeout, wire.StoreDelete
 	if o.writer.IsEnabled() && s.log.HasStoredTurn() {
-		if residentTimeout := o.getResidentTimeout(); residentTimeout < timeout {
+		isNecessary := o.needsEviction()
+		o.isEvictionHeld = !s.node.Storage.MayEvict(isNecessary)
+		if residentTimeout := o.getResidentTimeout(isNecessary); residentTimeout < timeout && !o.isEvictionHeld {
 			timeout, action = residentTimeout, wire.StoreEvict
 		}
 	}
@@ -58,12 +60,17 @@ func (o *owner) reconcileLifetime() clock.Monotonic {
 	return s.getRetryTime()
 }
 
+// needsEviction reports whether the node lacks the memory for the session, or a drain of the last nodes would wait for a move in vain.
+func (o *owner) needsEviction() bool {
+	s := o.session
+	return o.isEvictionDue || o.mover.CountMissingLogs() > 0 && !s.node.Planner.HasThirdNode(s.record.Buddies[0], s.log.GetRequirement())
+}
+
 // getResidentTimeout returns how long the session may stay on the nodes without a turn, if it is in the store.
-func (o *owner) getResidentTimeout() time.Duration {
+func (o *owner) getResidentTimeout(needsEviction bool) time.Duration {
 	s := o.session
 	timeout := s.node.Settings.ResidentTimeout
-	lacksNodes := o.mover.CountMissingLogs() > 0 && !s.node.Planner.HasThirdNode(s.record.Buddies[0], s.log.GetRequirement())
-	if o.isEvictionDue || lacksNodes { // A drain of the last nodes would wait for a move in vain.
+	if needsEviction {
 		timeout = 0
 	}
 	if len(s.log.ListBoundaries()) == 1 {

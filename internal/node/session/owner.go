@@ -46,6 +46,8 @@ type owner struct {
 	hasHadCall bool
 	// isEvictionDue reports that the node needs the memory of the log, unless another turn starts first.
 	isEvictionDue bool
+	// isEvictionHeld reports that storage.Client.MayEvict was false at the last reconcile.
+	isEvictionHeld bool
 	// hasDeferredStoreCall reports that a call waits for the handover to a node that reaches the store.
 	hasDeferredStoreCall bool
 	// hintPublishedAt is when the session's hint was last published to all of its index nodes.

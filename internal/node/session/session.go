@@ -258,7 +258,7 @@ func (s *Session) getRetryTime() clock.Monotonic {
 // must react to.
 func (s *Session) IsOutdated() bool {
 	n := s.node
-	if s.owner != nil && (n.Health.IsEvacuating() || s.owner.mover.IsWaitingForNode() || s.counts.SameRack > 0 || s.needsOpenEntry() || s.hasOutdatedTimeout()) {
+	if s.owner != nil && (n.Health.IsEvacuating() || s.owner.mover.IsWaitingForNode() || s.counts.SameRack > 0 || s.owner.awaitsStoreChange() || s.hasOutdatedTimeout()) {
 		return true
 	}
 	return s.verifiedIn != n.Directory.GetRegistration() || n.Peers.HasChangedPeer(&s.watches)

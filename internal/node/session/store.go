@@ -47,6 +47,11 @@ func (s *Session) needsOpenEntry() bool {
 	return s.node.Storage.IsOn() && s.log.HasStoredTurn() && !s.log.IsInStore()
 }
 
+// awaitsStoreChange reports whether the owner has work that a change of the node's storage.Client may have enabled.
+func (o *owner) awaitsStoreChange() bool {
+	return o.session.needsOpenEntry() || o.writer.NeedsCopy() || o.isEvictionHeld && o.session.node.Storage.MayEvict(true)
+}
+
 // isInMissingStore reports whether the session is in a store that the node lacks (rule S6).
 func (s *Session) isInMissingStore() bool { return s.node.Storage.IsMissing() && s.log.IsInStore() }
 
@@ -74,7 +79,9 @@ func (o *owner) reconcileStore() clock.Monotonic {
 		o.requestAppend()
 		o.noteTurnEnd()
 	}
-	o.writer.Reconcile(&o.followers.GetCommitted().Checkpoint)
+	if o.writer.IsReady() && (!o.writer.NeedsCopy() || s.requestWork(sessiontable.WorkOptional)) {
+		o.writer.Reconcile(&o.followers.GetCommitted().Checkpoint)
+	}
 	held := o.held
 	o.held = nil
 	for _, waiting := range held {
@@ -83,7 +90,7 @@ func (o *owner) reconcileStore() clock.Monotonic {
 		}
 	}
 	o.expireWaitingReaders()
-	if !o.writer.IsPending() {
+	if !o.writer.IsPending() && !o.writer.NeedsCopy() {
 		return clock.Never
 	}
 	return s.getRetryTime()

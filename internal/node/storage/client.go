@@ -14,6 +14,7 @@ import (
 	"github.com/caldera-inference/tandem/internal/node/session/call"
 	"github.com/caldera-inference/tandem/internal/protocol/clock"
 	"github.com/caldera-inference/tandem/internal/protocol/wire"
+	"github.com/caldera-inference/tandem/internal/store/objectstore"
 )
 
 const (
@@ -23,6 +24,10 @@ const (
 	outageDelay, outageHold = firstTimeout * 3 / 4, maxRetryDelay + maxTimeout
 	// maxRestoreCount bounds the logs that are being read, which no ledger counts yet.
 	maxRestoreCount = 32
+	// probeInterval is below outageDelay, and GCS permits one write of a name in it.
+	probeInterval = time.Second
+	// progressInterval is well below the time for which a gateway waits for a reply.
+	progressInterval = 2 * time.Second
 )
 
 // Device runs jobs.
@@ -37,8 +42,13 @@ type Client struct {
 	now      *clock.Time
 	device   Device
 
-	isOn, isMissing        bool
-	jobCount, restoreCount int
+	isOn, isMissing, hasGatewayWithoutStore bool
+	// isCopy and isDisputed are the arguments of SetCopy and SetDisputed.
+	isCopy, isDisputed  bool
+	jobCount            int
+	probe               *Job
+	probedAt, busySince clock.Running
+	restores            []*Job
 	// failingSince is the start of the first job that has failed since the last success, or 0. The last has ended at failedAt.
 	failingSince, failedAt, succeededAt clock.Running
 }
@@ -57,11 +67,24 @@ func (c *Client) SetMembers(members []*wire.Member) (hasTurnedOn bool) {
 	isUnanimous := store != "" && len(members) > 0 && !slices.ContainsFunc(members, func(member *wire.Member) bool { return member.Store != store })
 	hasTurnedOn = (isShared || isUnanimous) && !c.isOn
 	c.isOn, c.isMissing = c.isOn || hasTurnedOn, !isShared && slices.ContainsFunc(members, hasStore)
+	c.hasGatewayWithoutStore = slices.ContainsFunc(members, func(member *wire.Member) bool { return member.Kind == wire.KindGateway && member.Store != store })
 	return hasTurnedOn
 }
 
 // IsMissing reports whether the gateways promise a store that the node lacks. It must then confirm no stored turn (rule S6).
 func (c *Client) IsMissing() bool { return c.isMissing }
+
+// SetCopy records whether the node's store has only the name of the gateways' one, which makes it unavailable (rule S6).
+func (c *Client) SetCopy(isCopy bool) { c.isCopy = isCopy }
+
+// SetDisputed records whether a peer has a --store, and cannot use it.
+func (c *Client) SetDisputed(isDisputed bool) { c.isDisputed = isDisputed }
+
+// MayEvict reports whether an idle session may leave the nodes. A gateway without the store would then deny it. And
+// while a peer cannot use the store, the peer's may be about to replace it, so only an eviction with isNecessary proceeds.
+func (c *Client) MayEvict(isNecessary bool) bool {
+	return !c.hasGatewayWithoutStore && (isNecessary || !c.isDisputed)
+}
 
 // IsOn reports whether the sessions with stored turns go to the store.
 func (c *Client) IsOn() bool { return c.isOn }
@@ -72,7 +95,7 @@ func (c *Client) IsUnavailable() bool {
 	if c.jobCount > 0 { // A retry can hang for longer than a client waits.
 		failingUntil = c.now.Running
 	}
-	return c.isMissing || c.failingSince != 0 && failingUntil.Sub(c.failingSince) >= outageDelay && c.now.Running.Sub(c.failedAt) < outageHold
+	return c.isMissing || c.isCopy || c.failingSince != 0 && failingUntil.Sub(c.failingSince) >= outageDelay && c.now.Running.Sub(c.failedAt) < outageHold
 }
 
 // NewUnavailableReply returns the answer to a call that needs the store while that is unavailable. record is that of its session, if any.
@@ -80,6 +103,8 @@ func (c *Client) NewUnavailableReply(record wire.Record) wire.Reply {
 	reply := wire.Reply{Code: wire.CodeStoreUnavailable, Message: "the session store does not answer", Record: record}
 	if c.isMissing {
 		reply.Message = fmt.Sprintf("node %s lacks the gateways' --store, so it serves only requests that are not stored; restart it with that flag", c.settings.Self.Name)
+	} else if c.isCopy {
+		reply.Message = fmt.Sprintf("the --store of node %s lacks the gateways' recent writes, so it serves only requests that are not stored", c.settings.Self.Name)
 	}
 	return reply
 }
@@ -97,16 +122,36 @@ func (c *Client) StartRestore(restore *call.Call) {
 	switch {
 	case c.settings.Self.Store == "":
 		restore.SendReply(wire.Reply{Code: wire.CodeNoCapacity, IsPermanent: true, Message: "the node has no --store"})
-	case c.restoreCount >= maxRestoreCount:
+	case len(c.restores) >= maxRestoreCount:
 		restore.SendReply(restore.RecordRefusal(wire.ResourceRequests))
 	default:
-		c.restoreCount++
-		c.startJob(&Job{Restore: restore, Timeout: WaitTimeout, key: restore.Request.Key, tokensPerBlock: c.settings.GetTokensPerBlock()})
+		job := &Job{Restore: restore, Timeout: WaitTimeout, key: restore.Request.Key, tokensPerBlock: c.settings.GetTokensPerBlock(), reportedAt: c.now.Running}
+		c.restores = append(c.restores, job)
+		c.startJob(job)
+	}
+}
+
+// RunTick extends the gateways' timeouts for restores, which end unless they have progress. After a failure, and beside
+// a slow job, it also probes the store, so that an object that cannot be written is not taken for an outage.
+func (c *Client) RunTick() {
+	now := c.now.Running
+	isInDoubt := c.failedAt != 0 && now.Sub(c.failedAt) < outageHold || c.jobCount > 0 && now.Sub(c.busySince) >= probeInterval
+	if isInDoubt && c.probe == nil && now.Sub(max(c.succeededAt, c.probedAt)) >= probeInterval {
+		c.probe, c.probedAt = &Job{Timeout: firstTimeout, probeKey: fmt.Sprintf("%snodes/%016x", objectstore.ProbePrefix, uint64(c.settings.Self.ID))}, now
+		c.startJob(c.probe)
+	}
+	for _, job := range c.restores {
+		if c.now.Running.Sub(job.reportedAt) >= progressInterval {
+			job.reportedAt = c.now.Running
+			job.Restore.SendProgress()
+		}
 	}
 }
 
 func (c *Client) startJob(job *Job) {
-	job.startedAt = c.now.Running
+	if job.startedAt = c.now.Running; c.jobCount == 0 {
+		c.busySince = job.startedAt
+	}
 	c.jobCount++
 	c.device.StartStoreJob(job)
 }
@@ -114,8 +159,11 @@ func (c *Client) startJob(job *Job) {
 // CompleteJob must precede any other use of a job that has run.
 func (c *Client) CompleteJob(job *Job) {
 	c.jobCount--
+	if job == c.probe {
+		c.probe = nil
+	}
 	if job.Restore != nil {
-		c.restoreCount--
+		c.restores = slices.DeleteFunc(c.restores, func(other *Job) bool { return other == job })
 	}
 	if job.HasFailed() {
 		if job.startedAt.Sub(c.failedAt) > outageHold {

@@ -13,20 +13,28 @@ import (
 	"github.com/caldera-inference/tandem/internal/store/sessionstore"
 )
 
-// Job writes one object or reads one session, outside the node's state machine.
+// Job writes one object, completes a chain, reads one session or probes the store, outside the node's state machine.
 type Job struct {
 	// Restore is the call for which the job reads. If it is nil, the job writes for the session with UID.
 	Restore *call.Call
 	UID     wire.UID
+	// Timeout is that of objectstore.WithStallTimeout.
 	Timeout time.Duration
 	// Err is set by Run.
 	Err error
 
-	key       string
-	startedAt clock.Running
+	key string
+	// reportedAt is when the gateway of Restore last heard of it.
+	startedAt, reportedAt clock.Running
 
-	object      *sessionstore.Object
-	isUnchecked bool
+	// probeKey is the empty object that a probe writes.
+	probeKey string
+
+	// A write has object, or else the entries of the whole log through its last boundary. It stores boundaryCount boundaries.
+	object                       *sessionstore.Object
+	entries                      []byte
+	boundaryCount, writeRate     int
+	isUnchecked, isFirst, isLast bool
 
 	tokensPerBlock int
 	stored         *sessionstore.Session
@@ -37,20 +45,34 @@ type Job struct {
 func (j *Job) GetKey() string { return j.key }
 
 // IsLarge reports whether Run may compute for a millisecond or more.
-func (j *Job) IsLarge() bool { return j.Restore != nil || len(j.object.Entries) > 64<<10 }
+func (j *Job) IsLarge() bool {
+	return j.Restore != nil || j.isLast || j.entries != nil || j.object != nil && len(j.object.Entries) > 64<<10
+}
 
 // Run may run concurrently with the node's state machine.
 func (j *Job) Run(ctx context.Context, store sessionstore.Store) {
+	store.TransferRate = j.writeRate
 	switch {
 	case j.Restore != nil:
 		if j.stored, j.Err = store.Load(ctx, j.key); j.Err == nil {
 			j.log = sessionlog.New(j.tokensPerBlock)
 			j.Err = j.log.WriteAt(0, j.stored.Log.ReadRange(0, j.stored.Log.GetLength()))
 		}
+	case j.probeKey != "":
+		j.Err = store.Bucket.Put(ctx, j.probeKey, nil)
+	case j.object == nil:
+		j.log = sessionlog.New(j.tokensPerBlock)
+		if j.Err = j.log.WriteAt(0, j.entries); j.Err == nil {
+			j.Err = store.WriteChain(ctx, j.key, j.UID, &j.log)
+		}
 	case j.isUnchecked:
 		j.Err = store.WriteFirst(ctx, j.object)
-	default:
+	case j.isFirst: // It is a snapshot, or its chain has just been read.
 		j.Err = store.Write(ctx, j.object)
+	case j.isLast:
+		j.Err = store.WriteLast(ctx, j.object)
+	default:
+		j.Err = store.WriteNext(ctx, j.object)
 	}
 }
 
@@ -60,7 +82,7 @@ func (j *Job) isUnreadable() bool {
 
 // HasFailed reports whether the job has had no answer from the store.
 func (j *Job) HasFailed() bool {
-	return j.Err != nil && !errors.Is(j.Err, sessionstore.ErrConflict) && !j.isUnreadable()
+	return j.Err != nil && !errors.Is(j.Err, sessionstore.ErrConflict) && !errors.Is(j.Err, sessionstore.ErrIncomplete) && !j.isUnreadable()
 }
 
 // TakeRestoredLog returns the log that job has read, and the entry that must follow it, or else the refusal of its call.

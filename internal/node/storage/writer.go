@@ -13,9 +13,9 @@ import (
 
 const (
 	// A write gets firstTimeout, so that a second try fits into WaitTimeout, and further time for its bytes at
-	// minWriteRate. After each timeout it gets firstTimeout more, up to maxTimeout.
-	firstTimeout, maxTimeout = 2 * time.Second, 6 * time.Second
-	minWriteRate             = 2 << 20
+	// firstWriteRate. After each timeout it gets firstTimeout more, up to maxTimeout, and that rate is halved.
+	firstTimeout, maxTimeout     = 2 * time.Second, 6 * time.Second
+	firstWriteRate, minWriteRate = 2 << 20, 16 << 10
 	// The delay before a retry doubles from minRetryDelay.
 	minRetryDelay, maxRetryDelay = 50 * time.Millisecond, 2 * time.Second
 )
@@ -35,6 +35,8 @@ type Writer struct {
 	failureCount, timeoutCount int
 	retryAt                    clock.Running
 	hasConflict                bool
+	// isIncomplete reports that the last write has found its chain incomplete, and isCopied that a job has completed it.
+	isIncomplete, isCopied bool
 }
 
 // NewWriter continues from the state of the previous epoch. It retains log.
@@ -45,12 +47,23 @@ func NewWriter(client *Client, key string, uid wire.UID, log *sessionlog.Log, pr
 // SaveState sets the field of saved that NewWriter reads.
 func (w *Writer) SaveState(saved *wire.TurnState) { saved.StoredCount = uint32(w.storedCount) }
 
-// IsEnabled reports whether the session is in the node's store.
+// IsEnabled reports whether the session is in the node's store, or is being copied there from an earlier one.
 func (w *Writer) IsEnabled() bool {
 	if w.open == nil && w.log.IsInStore() {
 		w.open = w.log.ReadStoreEntry(w.log.ListBoundaries()[0])
 	}
-	return w.open != nil && w.open.Store == w.client.settings.Self.Store
+	return w.open != nil && (w.open.Store == w.client.settings.Self.Store || w.client.isOn)
+}
+
+// NeedsCopy reports whether the session has started in another store, and this owner has yet to find it in the node's.
+// The stored count of a previous owner may refer to either.
+func (w *Writer) NeedsCopy() bool {
+	return w.IsEnabled() && w.open.Store != w.client.settings.Self.Store && !w.isCopied && !w.hasConflict
+}
+
+// IsReady reports whether Reconcile may start a job.
+func (w *Writer) IsReady() bool {
+	return (w.IsPending() || w.NeedsCopy()) && w.job == nil && !w.hasConflict && w.client.now.Running >= w.retryAt
 }
 
 // GetStoredUID returns the session's wire.Reply.StoredUID.
@@ -98,15 +111,25 @@ func (w *Writer) GetEventLimit() uint64 {
 // Reconcile starts the next write once committed has its entry (rule S3). committed must also state that the previous
 // object is stored: a successor then repeats only the last, which no purge has emptied.
 func (w *Writer) Reconcile(committed *wire.Checkpoint) {
-	if !w.IsPending() || w.job != nil || w.hasConflict || w.client.now.Running < w.retryAt {
+	if !w.IsReady() {
 		return
 	}
-	if committed.Length < int(w.log.ListBoundaries()[w.storedCount].End) || int(committed.Turn.StoredCount) < w.storedCount {
+	boundaries, index := w.log.ListBoundaries(), w.storedCount
+	if w.NeedsCopy() {
+		index = len(boundaries) - 1 // The earlier objects may have text that was deleted while no store was on.
+	}
+	if committed.Length < int(boundaries[index].End) || int(committed.Turn.StoredCount) < w.storedCount {
 		return
 	}
-	object := sessionstore.NewBoundaryObject(w.key, w.uid, w.log, w.storedCount)
-	timeout := min(firstTimeout*time.Duration(1+w.timeoutCount), maxTimeout) + time.Duration(len(object.Entries))*time.Second/minWriteRate
-	w.job = &Job{UID: w.uid, Timeout: timeout, key: w.key, object: object, isUnchecked: w.storedCount == 0 && w.open.IsUnchecked}
+	timeout := min(firstTimeout*time.Duration(1+w.timeoutCount), maxTimeout)
+	w.job = &Job{UID: w.uid, Timeout: timeout, writeRate: max(firstWriteRate>>w.timeoutCount, minWriteRate), key: w.key, boundaryCount: index + 1}
+	if w.isIncomplete || w.NeedsCopy() {
+		w.job.entries, w.job.tokensPerBlock = w.log.ReadRange(0, int(boundaries[index].End)), w.client.settings.GetTokensPerBlock()
+	} else {
+		w.job.object = sessionstore.NewBoundaryObject(w.key, w.uid, w.log, index)
+		w.job.isFirst, w.job.isUnchecked = index == 0, index == 0 && w.open.IsUnchecked
+		w.job.isLast = index == len(boundaries)-1 && w.log.IsEvicted()
+	}
 	w.client.startJob(w.job)
 }
 
@@ -118,8 +141,10 @@ func (w *Writer) CompleteJob(job *Job) (hasProgressed bool) {
 	w.job = nil
 	switch {
 	case job.Err == nil:
-		w.storedCount++
+		w.storedCount, w.isIncomplete, w.isCopied = job.boundaryCount, false, w.isCopied || job.object == nil
 		w.failureCount, w.timeoutCount = 0, 0
+	case errors.Is(job.Err, sessionstore.ErrIncomplete):
+		w.isIncomplete = true
 	case errors.Is(job.Err, sessionstore.ErrConflict):
 		w.hasConflict = true
 	default:

@@ -105,8 +105,10 @@ func newNodeReport(service *node.Node) Report {
 	if stats.EngineStuck {
 		report.State = StateEngineStuck
 	}
-	if err := service.CheckDrainProgress(); err != nil {
-		report.Problems = append(report.Problems, err.Error())
+	for _, err := range []error{service.CheckDrainProgress(), service.CheckStore()} {
+		if err != nil {
+			report.Problems = append(report.Problems, err.Error())
+		}
 	}
 	return report
 }

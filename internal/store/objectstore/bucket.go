@@ -32,8 +32,10 @@ type Object struct {
 //
 // After any error other than ErrExists, a write may still take effect, even after the call has returned.
 type Bucket interface {
-	// Get returns the object's bytes, or ErrNotFound.
+	// Get returns the object's bytes, or ErrNotFound. It calls ReportProgress while they arrive.
 	Get(ctx context.Context, key string) ([]byte, error)
+	// CheckExistence returns ErrNotFound unless the object exists.
+	CheckExistence(ctx context.Context, key string) error
 	// Create durably writes the object if the key is absent, and otherwise returns ErrExists. Of concurrent calls in
 	// any processes, at most one succeeds. A call can conflict with its own retry, so compare the bytes after ErrExists.
 	Create(ctx context.Context, key string, data []byte) error

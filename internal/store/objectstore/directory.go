@@ -140,17 +140,35 @@ func (d *Directory) checkMounted() error {
 
 // Get implements Bucket.
 func (d *Directory) Get(ctx context.Context, key string) ([]byte, error) {
+	return d.readFile(ctx, key, func(file *os.File) ([]byte, error) {
+		info, err := file.Stat()
+		if err != nil {
+			return nil, err
+		}
+		return ReadWithProgress(ctx, file, info.Size())
+	})
+}
+
+// CheckExistence implements Bucket.
+func (d *Directory) CheckExistence(ctx context.Context, key string) error {
+	_, err := d.readFile(ctx, key, func(*os.File) ([]byte, error) { return nil, nil })
+	return err
+}
+
+func (d *Directory) readFile(ctx context.Context, key string, read func(*os.File) ([]byte, error)) ([]byte, error) {
 	if err := CheckKey(key); err != nil {
 		return nil, err
 	}
 	return runCall(ctx, d, func() ([]byte, error) {
-		data, err := os.ReadFile(d.getPath(key))
+		file, err := os.Open(d.getPath(key))
 		if errors.Is(err, fs.ErrNotExist) {
-			if err = d.checkMounted(); err == nil {
-				err = ErrNotFound
-			}
+			return nil, cmp.Or(d.checkMounted(), ErrNotFound)
 		}
-		return data, err
+		if err != nil {
+			return nil, err
+		}
+		defer file.Close()
+		return read(file)
 	})
 }
 

@@ -58,6 +58,16 @@ func (m *Memory) Get(ctx context.Context, key string) (data []byte, err error) {
 	return data, err
 }
 
+// CheckExistence implements Bucket.
+func (m *Memory) CheckExistence(ctx context.Context, key string) error {
+	return m.accessObject(ctx, key, func(_ memoryObject, exists bool) error {
+		if !exists {
+			return ErrNotFound
+		}
+		return nil
+	})
+}
+
 // Create implements Bucket.
 func (m *Memory) Create(ctx context.Context, key string, data []byte) error {
 	return m.writeObject(ctx, key, data, false)

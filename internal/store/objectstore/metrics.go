@@ -45,6 +45,10 @@ func (b *instrumentedBucket) Get(ctx context.Context, key string) ([]byte, error
 	return data, b.observeRequest("get", start, err)
 }
 
+func (b *instrumentedBucket) CheckExistence(ctx context.Context, key string) error {
+	return b.observeRequest("head", time.Now(), b.Bucket.CheckExistence(ctx, key))
+}
+
 func (b *instrumentedBucket) Create(ctx context.Context, key string, data []byte) error {
 	return b.observeRequest("create", time.Now(), b.Bucket.Create(ctx, key, data))
 }

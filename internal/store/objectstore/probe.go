@@ -20,12 +20,25 @@ const ProbePrefix = "probes/"
 // probeRaceCount keys are each created by probeWriterCount writers at once.
 const probeRaceCount, probeWriterCount = 8, 2
 
+// probeAttemptCount covers the servers that sometimes answer a race with 500.
+const probeAttemptCount = 3
+
 // ErrUnsafe reports a store that lacks a property of Bucket.
 var ErrUnsafe = errors.New("the store cannot keep sessions safely")
 
 // CheckConsistency returns ErrUnsafe if it sees bucket overwrite an object in Create, list or read outdated contents, or list
 // out of order. Some S3 servers ignore If-None-Match, and others only when two requests race.
-func CheckConsistency(ctx context.Context, bucket Bucket) error {
+// It repeats a check that another error has ended.
+func CheckConsistency(ctx context.Context, bucket Bucket) (err error) {
+	for range probeAttemptCount {
+		if err = runProbe(ctx, bucket); err == nil || errors.Is(err, ErrUnsafe) || ctx.Err() != nil {
+			break
+		}
+	}
+	return err
+}
+
+func runProbe(ctx context.Context, bucket Bucket) error {
 	prefix := ProbePrefix + rand.Text() + "/"
 	keys := make([]string, probeRaceCount)
 	for index := range keys {

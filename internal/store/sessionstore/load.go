@@ -43,11 +43,24 @@ func (s Store) load(ctx context.Context, key string, needsLog bool) (*Session, e
 // readChain completes session, whose Head has the Key and the Sequence of the last object of chain.
 func (s Store) readChain(ctx context.Context, session *Session, chain []link, needsLog bool) error {
 	key, last := session.Head.Key, session.Head.Sequence
+	if s.ReserveMemory != nil {
+		size := sumSizes(chain, last)
+		if needsLog {
+			size = sumSizes(chain, 0)
+		}
+		if err := s.ReserveMemory(ctx, size); err != nil {
+			return err
+		}
+	}
 	// contents[i] is the object with the number last-i, or nil if that is absent.
 	var contents [][]byte
 	readObjects := func(count int) error {
 		readCount := len(contents)
-		contents = append(contents, make([][]byte, max(count-readCount, 0))...)
+		if count <= readCount {
+			return nil
+		}
+		defer s.allowTransfer(ctx, sumSizes(chain, last+1-uint64(count)))()
+		contents = append(contents, make([][]byte, count-readCount)...)
 		return s.runTasks(ctx, count-readCount, func(ctx context.Context, index int) (err error) {
 			contents[readCount+index], err = s.Bucket.Get(ctx, FormatObjectKey(key, last-uint64(readCount+index)))
 			if errors.Is(err, objectstore.ErrNotFound) {
@@ -96,4 +109,14 @@ func (s Store) readChain(ctx context.Context, session *Session, chain []link, ne
 	}
 	session.Log = log
 	return nil
+}
+
+// sumSizes returns the size of the objects of chain from firstSequence on.
+func sumSizes(chain []link, firstSequence uint64) (size int64) {
+	for _, object := range chain {
+		if object.sequence >= firstSequence {
+			size += object.Size
+		}
+	}
+	return size
 }

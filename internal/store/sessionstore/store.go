@@ -10,9 +10,11 @@ package sessionstore
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
@@ -22,6 +24,9 @@ import (
 // DefaultConcurrency reads the objects of 200 turns in two round trips.
 const DefaultConcurrency = 256
 
+// defaultTransferRate is the Store.TransferRate of a client's request, which is tried once.
+const defaultTransferRate = 128 << 10
+
 // ErrConflict reports that another writer has continued the chain.
 var ErrConflict = errors.New("another writer has changed the stored session")
 
@@ -30,6 +35,10 @@ type Store struct {
 	Bucket objectstore.Bucket
 	// Concurrency limits the simultaneous requests of one call. Below 2, no call starts a goroutine.
 	Concurrency int
+	// TransferRate, in bytes a second, gives a large object its time under objectstore.WithStallTimeout. 0 selects a default.
+	TransferRate int
+	// ReserveMemory, if set, precedes the reads of a load with a bound on their size. It may wait, and its error ends the load.
+	ReserveMemory func(ctx context.Context, size int64) error
 }
 
 // runTasks calls task with each index below count, and returns the first error.
@@ -50,6 +59,17 @@ func (s Store) runTasks(ctx context.Context, count int, task func(ctx context.Co
 	return group.Wait()
 }
 
+// allowTransfer is objectstore.AllowDelay for size bytes. No write shows its progress, nor a read through a proxy that buffers.
+func (s Store) allowTransfer(ctx context.Context, size int64) (finish func()) {
+	return objectstore.AllowDelay(ctx, time.Duration(size)*time.Second/time.Duration(cmp.Or(s.TransferRate, defaultTransferRate)))
+}
+
+// getObject is Bucket.Get for an object of about size bytes.
+func (s Store) getObject(ctx context.Context, objectKey string, size int64) ([]byte, error) {
+	defer s.allowTransfer(ctx, size)()
+	return s.Bucket.Get(ctx, objectKey)
+}
+
 // link is a listed object of a chain.
 type link struct {
 	objectstore.Object
@@ -65,6 +85,7 @@ func (s Store) listChain(ctx context.Context, key string) (chain []link, err err
 		if _, sequence, isValid := ParseObjectKey(object.Key); isValid {
 			chain = append(chain, link{object, sequence})
 		}
+		objectstore.ReportProgress(ctx)
 	}
 	return chain, nil
 }
@@ -77,10 +98,12 @@ func (s Store) Write(ctx context.Context, object *Object) error {
 		return err
 	}
 	objectKey := FormatObjectKey(object.Key, object.Sequence)
+	finishTransfer := s.allowTransfer(ctx, int64(len(data)))
 	err = s.Bucket.Create(ctx, objectKey, data)
+	finishTransfer()
 	if errors.Is(err, objectstore.ErrExists) {
 		var existing []byte
-		if existing, err = s.Bucket.Get(ctx, objectKey); err == nil && !bytes.Equal(existing, data) {
+		if existing, err = s.getObject(ctx, objectKey, int64(len(data))); err == nil && !bytes.Equal(existing, data) {
 			return fmt.Errorf("%w: %s has other bytes", ErrConflict, objectKey)
 		}
 	}
@@ -132,5 +155,8 @@ func (s Store) emptyObjects(ctx context.Context, chain []link, sequence uint64) 
 			objectKeys = append(objectKeys, object.Key)
 		}
 	}
-	return s.runTasks(ctx, len(objectKeys), func(ctx context.Context, index int) error { return s.Bucket.Put(ctx, objectKeys[index], nil) })
+	return s.runTasks(ctx, len(objectKeys), func(ctx context.Context, index int) error {
+		defer objectstore.ReportProgress(ctx)
+		return s.Bucket.Put(ctx, objectKeys[index], nil)
+	})
 }

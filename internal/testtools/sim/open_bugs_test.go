@@ -41,8 +41,7 @@ func TestRareSeedsOfVariants(t *testing.T) {
 		func(seed uint64, _ time.Duration) Result { return RunHybrid(seed, nil) })
 	checkKnownSeeds(t, map[uint64]knownSeed{
 		920001218: {}, 920002719: {},
-		17768:     {violation: "^planned move repairs "},
-		950003961: {violation: "^unnecessary rebuild "},
+		17802: {violation: "^long pause "}, // A delete withholds a stream's events while the store fails.
 	},
 		func(seed uint64, _ time.Duration) Result { return RunWithStore(seed, nil) })
 	checkKnownSeeds(t, map[uint64]knownSeed{

@@ -68,7 +68,7 @@ func (w *world) newProcess(member wire.Member) *process {
 	// The low digits make an ID unique and recognizable in a trace.
 	member.ID = wire.MemberID(w.drawInt(1, 9)*10_000 + len(w.processes))
 	if w.store != nil && !w.store.isOff {
-		member.Store = storeName
+		member.Store = w.store.name
 	}
 	p := &process{
 		world: w, member: member, connections: map[wire.MemberID]*connection{},

@@ -4,16 +4,16 @@ import (
 	"context"
 	"errors"
 	"iter"
+	"strings"
 	"time"
 
+	"github.com/caldera-inference/tandem/internal/node/planner"
 	"github.com/caldera-inference/tandem/internal/node/storage"
+	"github.com/caldera-inference/tandem/internal/node/telemetry"
 	"github.com/caldera-inference/tandem/internal/protocol/clock"
 	"github.com/caldera-inference/tandem/internal/store/objectstore"
 	"github.com/caldera-inference/tandem/internal/store/sessionstore"
 )
-
-// storeName is the wire.Member.Store of the members of a run with a store.
-const storeName = "simulated"
 
 var (
 	errStoreTimeout = errors.New("the simulated store has not answered")
@@ -23,6 +23,8 @@ var (
 
 // simulatedStore models an object store whose requests take time, fail, and take effect after their timeout.
 type simulatedStore struct {
+	// name is the wire.Member.Store of the members that start.
+	name    string
 	objects *objectstore.Memory
 	// delay is the least one-way delay.
 	delay  time.Duration
@@ -32,6 +34,9 @@ type simulatedStore struct {
 	// requestCount counts the requests that members have sent.
 	requestCount int
 
+	// handovers holds the last epoch of each key that a move for the store has started.
+	handovers map[string]uint64
+
 	calls []*storeCall
 	keys  map[string]*keyModel
 }
@@ -40,7 +45,9 @@ type simulatedStore struct {
 type storeFault struct {
 	// memberName is the affected member, or empty for all.
 	memberName string
-	end        time.Duration
+	// keyPrefix starts the keys of the affected requests.
+	keyPrefix string
+	end       time.Duration
 	// share of the requests is affected.
 	share float64
 	// isLost reports that none of those takes effect.
@@ -49,8 +56,32 @@ type storeFault struct {
 
 // enableStore gives a store to the members that start from now on.
 func (w *world) enableStore(delay time.Duration) {
-	w.store = &simulatedStore{objects: objectstore.NewMemory(), delay: delay, keys: map[string]*keyModel{}}
+	w.store = &simulatedStore{name: "simulated", objects: objectstore.NewMemory(), delay: delay, keys: map[string]*keyModel{}, handovers: map[string]uint64{}}
 	w.store.objects.Now = w.getWallTime
+}
+
+// copyStore returns a backup of the store.
+func (w *world) copyStore() *objectstore.Memory {
+	backup := objectstore.NewMemory()
+	for _, object := range w.listObjects("") {
+		data, err := w.store.objects.Get(context.Background(), object.Key)
+		backup.Now = func() time.Time { return object.ModTime }
+		requireNoError(errors.Join(err, backup.Put(context.Background(), object.Key, data)))
+	}
+	backup.Now = w.getWallTime
+	return backup
+}
+
+// followsStoreHandover takes each event, and reports whether its epoch has started with a move for the store. That moves
+// an idle session also to a buddy without its blocks, because the owner may never reach the store again.
+func (w *world) followsStoreHandover(event telemetry.Event) bool {
+	if w.store == nil {
+		return false
+	}
+	if event.Kind == telemetry.EventReconfigured && event.Cause == telemetry.Cause(planner.ReasonStore) {
+		w.store.handovers[event.Key] = event.Epoch
+	}
+	return w.store.handovers[event.Key] == event.Epoch
 }
 
 func (w *world) getWallTime() time.Time { return time.Unix(1e9, 0).Add(w.now) }
@@ -130,13 +161,13 @@ type storeConnection struct {
 }
 
 // sendRequest returns the result of apply, or an error that says nothing of whether or when apply runs.
-func (s *storeConnection) sendRequest(description string, apply func() error) error {
+func (s *storeConnection) sendRequest(operation, key string, apply func() error) error {
 	w, name := s.process.world, s.process.member.Name
 	drawDelay := func() time.Duration { return w.store.delay + w.drawOffset(2*w.store.delay) }
 	sendDelay, returnDelay, remaining := drawDelay(), drawDelay(), max(s.deadline-w.now, 0)
 	isApplied, isAnswered := true, sendDelay+returnDelay <= remaining
 	for _, fault := range w.store.faults {
-		if w.now < fault.end && (fault.memberName == "" || fault.memberName == name) && w.drawBool(fault.share) {
+		if w.now < fault.end && (fault.memberName == "" || fault.memberName == name) && strings.HasPrefix(key, fault.keyPrefix) && w.drawBool(fault.share) {
 			isApplied, isAnswered = !fault.isLost && w.drawBool(0.6), false
 			sendDelay, remaining = w.drawDuration(w.store.delay, 12*time.Second), drawElement(w, remaining, min(remaining, returnDelay))
 			w.extendFaults(sendDelay)
@@ -147,7 +178,7 @@ func (s *storeConnection) sendRequest(description string, apply func() error) er
 	if isApplied {
 		w.scheduleEvent(sendDelay, func() {
 			result = apply()
-			w.writeTrace("store applies %s of %s (answered: %t): %v", description, name, isAnswered, result)
+			w.writeTrace("store applies %s %s of %s (answered: %t): %v", operation, key, name, isAnswered, result)
 		})
 	}
 	if !isAnswered {
@@ -163,29 +194,33 @@ func (s *storeConnection) sendRequest(description string, apply func() error) er
 
 func (s *storeConnection) Get(ctx context.Context, key string) ([]byte, error) {
 	var data []byte
-	err := s.sendRequest("get "+key, func() (err error) {
+	err := s.sendRequest("get", key, func() (err error) {
 		data, err = s.Bucket.Get(ctx, key)
 		return err
 	})
 	return data, err
 }
 
+func (s *storeConnection) CheckExistence(ctx context.Context, key string) error {
+	return s.sendRequest("head", key, func() error { return s.Bucket.CheckExistence(ctx, key) })
+}
+
 func (s *storeConnection) Create(ctx context.Context, key string, data []byte) error {
-	return s.sendRequest("create "+key, func() error { return s.Bucket.Create(ctx, key, data) })
+	return s.sendRequest("create", key, func() error { return s.Bucket.Create(ctx, key, data) })
 }
 
 func (s *storeConnection) Put(ctx context.Context, key string, data []byte) error {
-	return s.sendRequest("put "+key, func() error { return s.Bucket.Put(ctx, key, data) })
+	return s.sendRequest("put", key, func() error { return s.Bucket.Put(ctx, key, data) })
 }
 
 func (s *storeConnection) Delete(ctx context.Context, key string) error {
-	return s.sendRequest("delete "+key, func() error { return s.Bucket.Delete(ctx, key) })
+	return s.sendRequest("delete", key, func() error { return s.Bucket.Delete(ctx, key) })
 }
 
 func (s *storeConnection) List(_ context.Context, prefix string) iter.Seq2[objectstore.Object, error] {
 	return func(yield func(objectstore.Object, error) bool) {
 		var objects []objectstore.Object
-		err := s.sendRequest("list "+prefix, func() error {
+		err := s.sendRequest("list", prefix, func() error {
 			objects = s.process.world.listObjects(prefix)
 			return nil
 		})

@@ -178,7 +178,7 @@ func (w *world) checkStoreLiveness() {
 		w.runStoreCall(wire.Request{Operation: wire.OperationDelete, Key: key})
 		k.checkRemovedText(func(s *sessionModel, _ *turnModel) bool { return s.uid == w.loadStoredSession(key).Head.UID })
 	}
-	for _, object := range w.listObjects("") {
+	for _, object := range w.listObjects(sessionstore.RootPrefix) {
 		if key, _, _ := sessionstore.ParseObjectKey(object.Key); w.store.keys[key] == nil {
 			w.failCheck("unstored request in the store", "%s", object.Key)
 		}

@@ -65,6 +65,11 @@ func (c *Call) SendRetry(record wire.Record) {
 	c.SendReply(wire.Reply{Code: wire.CodeRetry, Record: record})
 }
 
+// SendProgress restarts the gateway's timeout for the call.
+func (c *Call) SendProgress() {
+	c.services.Sender.Send(c.Gateway, &wire.RenderProgress{CallID: c.Request.CallID})
+}
+
 // SendAbsence is SendRetry on a node that is not needed by the session.
 func (c *Call) SendAbsence(record wire.Record) {
 	c.SendRetry(record)

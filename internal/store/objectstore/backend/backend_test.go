@@ -11,6 +11,7 @@ import (
 	"path"
 	"strconv"
 	"strings"
+	"sync/atomic"
 	"testing"
 
 	"github.com/caldera-inference/tandem/internal/store/objectstore"
@@ -109,5 +110,19 @@ func TestOnlyProofIsAbsenceOrConflict(t *testing.T) {
 		if err == nil || isClassified != (test.expected != nil) || isClassified && !errors.Is(err, test.expected) {
 			t.Errorf("%s, %s: error is %v, expected %v", test.location, test.key, err, test.expected)
 		}
+	}
+}
+
+func TestConcurrentWriteIsRepeated(t *testing.T) {
+	var requestCount atomic.Int64
+	server := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		if requestCount.Add(1) <= 2 {
+			answerWithError(writer, request)
+		}
+	}))
+	defer server.Close()
+	buckettest.SetStaticCredentials(t)
+	if err := openBucket(t, buckettest.FormatS3URL(server.URL, "prefix")).Create(t.Context(), "409-ConditionalRequestConflict", []byte("data")); err != nil {
+		t.Errorf("the write fails after %d requests: %v", requestCount.Load(), err)
 	}
 }

@@ -5,9 +5,11 @@ import (
 	"errors"
 	"io"
 	"iter"
+	"math/rand/v2"
 	"net/http"
 	"net/url"
 	"strings"
+	"time"
 
 	"gocloud.dev/blob"
 	"gocloud.dev/blob/s3blob"
@@ -17,6 +19,9 @@ import (
 
 // maxIdleConnections replaces the SDKs' 2 to 10, with which a burst of turns would wait for TLS handshakes.
 const maxIdleConnections = 256
+
+// A write for which isConcurrentWrite holds is repeated after each delay from minConflictDelay to maxConflictDelay, which doubles.
+const minConflictDelay, maxConflictDelay = 20 * time.Millisecond, time.Second
 
 // s3ValidationParameter by default makes AWS's SDK print a line for each response without a checksum. The objects
 // have their own.
@@ -69,10 +74,22 @@ func (c *cloudBucket) accessObject(key string, access func() error) error {
 
 func (c *cloudBucket) Get(ctx context.Context, key string) (data []byte, err error) {
 	err = c.accessObject(key, func() error {
-		data, err = c.bucket.ReadAll(ctx, key)
+		reader, err := c.bucket.NewReader(ctx, key, nil)
+		if err != nil {
+			return err
+		}
+		defer reader.Close()
+		data, err = objectstore.ReadWithProgress(ctx, reader, reader.Size())
 		return err
 	})
 	return data, err
+}
+
+func (c *cloudBucket) CheckExistence(ctx context.Context, key string) error {
+	return c.accessObject(key, func() error {
+		_, err := c.bucket.Attributes(ctx, key)
+		return err
+	})
 }
 
 func (c *cloudBucket) Create(ctx context.Context, key string, data []byte) error {
@@ -85,7 +102,17 @@ func (c *cloudBucket) Put(ctx context.Context, key string, data []byte) error {
 
 func (c *cloudBucket) writeObject(ctx context.Context, key string, data []byte, ifAbsent bool) error {
 	return c.accessObject(key, func() error {
-		return c.bucket.WriteAll(ctx, key, data, c.newWriterOptions(len(data), ifAbsent))
+		for delay := minConflictDelay; ; delay *= 2 {
+			err := c.bucket.WriteAll(ctx, key, data, c.newWriterOptions(len(data), ifAbsent))
+			if !isConcurrentWrite(err) || delay > maxConflictDelay {
+				return err
+			}
+			select {
+			case <-ctx.Done():
+				return err
+			case <-time.After(delay/2 + rand.N(delay/2)):
+			}
+		}
 	})
 }
 

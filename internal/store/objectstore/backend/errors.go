@@ -39,6 +39,12 @@ func classifyS3Error(err error) error {
 	return err
 }
 
+// isConcurrentWrite reports S3's 409, after which AWS asks for a retry that its SDK does not make.
+func isConcurrentWrite(err error) bool {
+	apiError, isAPIError := errors.AsType[smithy.APIError](err)
+	return isAPIError && apiError.ErrorCode() == "ConditionalRequestConflict"
+}
+
 func classifyGCSError(err error) error {
 	if errors.Is(err, storage.ErrObjectNotExist) {
 		return objectstore.ErrNotFound

@@ -26,7 +26,7 @@ var storeMutations = []mutation{
 		{"store/sessionstore/store.go", "err == nil && !bytes.Equal(existing, data)", "err == nil && !bytes.Equal(existing, existing)"},
 	}},
 	{"rule S3: an uncommitted entry is written", storeSimulator, []edit{
-		{"node/storage/writer.go", "committed.Length < int(w.log.ListBoundaries()[w.storedCount].End) || ", ""},
+		{"node/storage/writer.go", "committed.Length < int(boundaries[index].End) || ", ""},
 	}},
 	{"rule S4: a purge frees the numbers", detector{"store/sessionstore", "TestLateWriteRestoresNoDeletedText"}, []edit{
 		{"store/sessionstore/store.go", "s.Bucket.Put(ctx, objectKeys[index], nil)", "s.Bucket.Delete(ctx, objectKeys[index])"},
@@ -41,9 +41,18 @@ var storeMutations = []mutation{
 		{"gateway/storerouter/change.go", "IsSweep: p.request.IsSweep})\n\tif !isNotResident(status) {", "IsSweep: p.request.IsSweep})\n\tif false {"},
 	}},
 	{"rule S6: the store starts before a gateway has it", detector{"testtools/sim", "TestStoreStartsOnceAGatewayHasIt"}, []edit{
-		{"node/storage/client.go", "member.Kind == wire.KindGateway && ", ""},
+		{"node/storage/client.go", "member.Kind == wire.KindGateway && member.Store != \"\"", "member.Store != \"\""},
 	}},
 	{"rule S6: a node without the store confirms turns", detector{"testtools/sim", "TestNodeWithoutTheStoreConfirmsNoStoredTurn"}, []edit{
 		{"node/storage/client.go", "IsMissing() bool { return c.isMissing }", "IsMissing() bool { return false }"},
+	}},
+	{"rule S7: a write follows a gap", detector{"testtools/sim", "TestOwnersCompleteARestoredStore"}, []edit{
+		{"node/storage/job.go", "store.WriteNext(", "store.Write("},
+	}},
+	{"rule S7: an eviction leaves a gap", detector{"testtools/sim", "TestOwnersCompleteARestoredStore"}, []edit{
+		{"node/storage/job.go", "store.WriteLast(", "store.Write("},
+	}},
+	{"rule S7: a session stays in its first store", detector{"testtools/sim", "TestResidentSessionsAreCopiedToTheNextStore"}, []edit{
+		{"node/storage/writer.go", " || w.client.isOn)", ")"},
 	}},
 }
