@@ -12,6 +12,8 @@ A model-run check of the operator's tools found it on 5be62f35.
 
 **Cost.** Those requests wait for up to 5 s after a restore, rollback or empty start. Chat completions, messages and new generated IDs do not.
 
-**What remains.** A turn that a former owner starts before it has noticed the reset is a running turn, and ends like the others. A gateway that starts within those 5 s has no evidence of the reset.
+**A regression.** A model-run check of this fix found that running turns now ended with `session_unavailable`: the gateway read the record again before it marked their chains as lost, and that read waited beyond its 2 s. The stream's own loss already proves that its turn has no writer, so that read is gone.
+
+**What remains.** A turn that a former owner starts before it has noticed the reset is a running turn, and ends like the others. Until they have reconnected, neither node nor gateway can tell a restore from an outage, in which turns must continue. A gateway that starts within those 5 s has no evidence of the reset.
 
 **Test.** The router's transcript `outdated-routes`. The script that showed the bug in 6 of 7 clusters passed in 4 of 4.

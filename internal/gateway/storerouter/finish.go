@@ -34,9 +34,13 @@ func FinishStream(ctx context.Context, environment Environment, start *wire.Repl
 		switch {
 		case failure.Code == wire.CodeSessionUnavailable && isTurnDeleted(start, session): // The cell cannot tell a deletion from an eviction.
 			return newRefusal(wire.CodeSessionDeleted, "the session was deleted")
-		case isLoss(failure.Code) && session.Head.IsRunning && p.request.AcceptsSession(session.Head.UID):
-			if refusal := p.changeSession(ctx, session, sessionstore.Store.MarkLost); refusal != nil {
-				return *refusal
+		case isLoss(failure.Code) && session.Head.IsRunning && p.request.AcceptsSession(session.Head.UID) && session.Log.GetLastTurn().After == start.Turn.After:
+			// No other residency can have this turn, so failure replaces the check of rule S5.
+			err := environment.CallStore(ctx, func(ctx context.Context, store sessionstore.Store) error {
+				return store.MarkLost(ctx, session, environment.GetTime())
+			})
+			if err != nil {
+				return DescribeStoreError(err)
 			}
 		}
 		return Result{Reply: failure}
