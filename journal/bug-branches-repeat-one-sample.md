@@ -8,4 +8,6 @@
 
 **Cost.** Branches of a response that 5be62f35 has stored still inherit its seed.
 
+**Still open.** A branch of the session API copies a random seed too (`TestBranchesOfUnseededSessionDiffer`). Its seed is in the copied log, and a repeated branch is recognized by that log's bytes. So with another seed, a retry through a gateway of 5be62f35 would get 409. A seed in the object's header would avoid that, but every node would have to apply it. Neither was built.
+
 **Test.** `TestOnlySentSeedIsInherited` in `internal/gateway/openai`.

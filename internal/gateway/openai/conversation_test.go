@@ -382,3 +382,18 @@ func TestKeyedRetrySummarizesNewItems(t *testing.T) {
 	c.id = c.sendRequest("POST /v1/conversations", formatItems(formatUserItem("a"), formatUserItem("c"))).readResult(200).ID
 	expectEqual(t, "summary", actual.Output[0].EncryptedContent, c.respond(`"input":"b",` + compactionFields).readResult(200).Output[0].EncryptedContent)
 }
+
+func TestUnusualJSONOfItemsIsKeptOrRefused(t *testing.T) {
+	t.Parallel()
+	c := startConversation(t, 0)
+	c.addItems(`{"type":"reasoning","id":1}`).expectRefusal(400, "items[0].id")
+	longText := strings.Repeat(`\\\"\u00e4<`, 400)
+	c.addItems(
+		`{"\u0069d":"\ud800\"","role":"USER","content":"x","content":"`+longText+`\ud800","n":1e400,"m":{"a":1,"a":2}}`,
+		`{"id":"`+longText+`","role":"user","content":[{"type":"text","text":"`+longText+`"}]}`,
+		`{"role":"assistant","content":null}`,
+	).readResult(200)
+	items, expected := c.listItems(), strings.Repeat(`\"ä<`, 400)
+	expectEqual(t, "items", joinLabels(items), expected+"\ufffd "+expected+" message")
+	expectEqual(t, "IDs", items[0].ID+items[1].ID, "\ufffd\""+expected)
+}

@@ -14,8 +14,10 @@ func (r *responseRequest) readItems(input jsonbody.Value, expectedType string, k
 	r.items = slices.Grow(r.items, input.CountElements())
 	for element := range input.ListElements(expectedType) {
 		firstIndex := len(r.items)
-		r.readItem(element.GetObject())
+		object := element.GetObject()
+		r.readItem(object)
 		if keepsElements {
+			object.GetField("id").GetString() // An item that the model does not get needs a valid one too.
 			r.elements = append(r.elements, inputElement{element, firstIndex, len(r.items)})
 		}
 	}
