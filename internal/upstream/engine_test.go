@@ -17,6 +17,7 @@ import (
 	"github.com/caldera-inference/tandem/engine"
 	"github.com/caldera-inference/tandem/engine/enginetest"
 	"github.com/caldera-inference/tandem/internal/llama/llamatest"
+	"github.com/caldera-inference/tandem/internal/testtools/knownissue"
 	"github.com/caldera-inference/tandem/internal/testtools/longtest"
 	"github.com/caldera-inference/tandem/internal/upstream"
 	"github.com/caldera-inference/tandem/internal/upstream/mockserver"
@@ -104,6 +105,23 @@ func TestOnlyTheDefaultScopeUsesAnUndividedCache(t *testing.T) {
 			t.Errorf("%+v: the request is %+v", test, requests[0])
 		}
 	}
+}
+
+// llama-server also keeps the prompt of a request that may not use its cache.
+func TestUnsaltedRequestCannotFindSaltedPrompt(t *testing.T) {
+	t.Parallel()
+	server := startAnsweringServer(t, "a")
+	node := startNode(t, newConfig(server.URL))
+	turn := node.renderTurn(engine.Parameters{}, 99)
+	for _, turn.IsDefaultScope = range []bool{false, true} {
+		_, err := node.finishTurn(turn, nil)
+		mustSucceed(t, err)
+	}
+	var violations []string
+	if requests, _ := server.ListRequests(); len(requests) == 2 && requests[1].UsesCache == nil {
+		violations = append(violations, "the unsalted request uses the cache that has the salted prompt")
+	}
+	knownissue.Issue{Violation: "has the salted prompt$"}.CheckViolations(t, violations...)
 }
 
 func TestTextNeverBecomesAControlToken(t *testing.T) {

@@ -84,6 +84,9 @@ func TestParsers(t *testing.T) {
 	}
 	for _, name := range []string{"deepseek_r1", "glm47", "qwen3", "step3"} {
 		const reasoning = "<think>\nLet me think about 漢 and more.\n</think>\n\n"
+		t.Run("unfinished-reasoning/"+name, func(t *testing.T) {
+			testParserScript(t, client, parserScript{"hermes", name, "<think>\nLet me think of one, two"}, false)
+		})
 		t.Run("reasoning/"+name, func(t *testing.T) {
 			testParserScript(t, client, parserScript{"hermes", name, reasoning + callScripts["hermes"]}, true)
 		})

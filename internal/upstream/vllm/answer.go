@@ -21,13 +21,14 @@ type answerCheck struct {
 	text   []byte
 	// textStart is the index in output of the last chunk with text, and outputEnd follows the last with any output.
 	textStart, outputEnd int
+	hasReasoning         bool
 	// silent has the tokens that join the next output, so that no continuation starts while a parser withholds text.
 	silent upstream.Chunk
 }
 
 func (a *answerCheck) addChunk(ctx context.Context, chunk upstream.Chunk, isLast bool) (err error) {
 	start := len(a.output)
-	a.output = append(a.output, chunk.Tokens...)
+	a.output, a.hasReasoning = append(a.output, chunk.Tokens...), a.hasReasoning || slices.ContainsFunc(chunk.Deltas, isReasoning)
 	switch {
 	case a.gate.hasToolCall || chat.HasToolCall(chunk):
 	case isLast:
@@ -52,6 +53,8 @@ func (a *answerCheck) addChunk(ctx context.Context, chunk upstream.Chunk, isLast
 	a.gate.addChunk(chunk, isLast)
 	return nil
 }
+
+func isReasoning(delta engine.Delta) bool { return delta.Kind == engine.DeltaReasoning }
 
 // isDelivered reports whether text ends with all that the tokens of output from start to end spell.
 // It saves most turns the parsing of their whole output, for which the server must get the prompt again.
@@ -108,12 +111,15 @@ func (a *answerCheck) parseRest(ctx context.Context, delivered, finishReason str
 		delivered = strings.TrimSuffix(string(rest.Text), withheld) + delivered
 	}
 	rest, err = a.parseOutput(ctx, a.output, finishReason)
+	if a.hasReasoning && !slices.ContainsFunc(rest.Deltas, isReasoning) { // Some parsers take reasoning without its end tag for the answer.
+		return upstream.Chunk{}, err
+	}
 	// The two methods can differ in the whitespace that they strip.
 	text, isExtended := strings.CutPrefix(strings.TrimLeftFunc(string(rest.Text), unicode.IsSpace), strings.TrimLeftFunc(delivered, unicode.IsSpace))
 	if rest.Text = nil; isExtended {
 		rest.Text = []byte(text)
 	}
-	rest.Deltas = slices.DeleteFunc(rest.Deltas, func(delta engine.Delta) bool { return delta.Kind == engine.DeltaReasoning })
+	rest.Deltas = slices.DeleteFunc(rest.Deltas, isReasoning)
 	if a.request.Parameters.SingleToolCall {
 		rest.Deltas = chat.CutAfterFirstCall(rest.Deltas)
 	}
