@@ -137,6 +137,7 @@ func (h handlers) editStoredConversation(request *api.Request, id string, edit c
 		if err := sourceDecoder.Unmarshal(value, c); err != nil {
 			return none, api.NewError(wire.CodeStoreCorrupt, "decode the conversation: "+err.Error())
 		}
+		restoreForms(c.Items)
 		if err := edit(c); err != nil || !c.isChanged {
 			return none, err
 		}
@@ -217,6 +218,10 @@ func (c *conversation) addResponse(input []conversationItem, response *storedRes
 func newPendingResponse(id string, input []conversationItem) pendingResponse {
 	pending := pendingResponse{ID: id}
 	for _, item := range input {
+		if item.isReference() {
+			continue
+		}
+		item.moveFormIntoItem()
 		pending.Input, pending.InputForms = append(pending.Input, item.Item), append(pending.InputForms, item.itemForm)
 	}
 	return pending
@@ -230,5 +235,6 @@ func (p *pendingResponse) listInput() []conversationItem {
 			input[index].itemForm = p.InputForms[index]
 		}
 	}
+	restoreForms(input)
 	return input
 }

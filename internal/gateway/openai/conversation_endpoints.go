@@ -154,7 +154,7 @@ func (h handlers) listConversationItems(writer http.ResponseWriter, request *api
 	if err != nil {
 		return err
 	}
-	items := slices.DeleteFunc(c.Items, func(item conversationItem) bool { return item.IsHidden || item.isReference() })
+	items := slices.DeleteFunc(c.Items, func(item conversationItem) bool { return item.IsHidden })
 	result, err := selectPage(query, items, func(item conversationItem) string { return item.Item.ID }, func(item conversationItem) any { return item.format() })
 	return writeResult(writer, result, err)
 }

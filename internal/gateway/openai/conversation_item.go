@@ -12,7 +12,6 @@ import (
 
 	"github.com/zeebo/xxh3"
 
-	"github.com/caldera-inference/tandem/engine"
 	"github.com/caldera-inference/tandem/internal/gateway/completion"
 )
 
@@ -24,16 +23,14 @@ type conversationItem struct {
 	ConcurrentIDs []string `cbor:"5,keyasint,omitempty"`
 }
 
-// emptyUpdate is the JSON of the completion.Update in the result of newEmptyItem.
-const emptyUpdate = "{}"
-
-// newEmptyItem stands for an item of which the model gets nothing. No prompt has an update without changes.
+// newEmptyItem stands for an item of which the model gets nothing. Release 5be62f35 lists it as reasoning without text,
+// and adds that to the previous message of a prompt.
 func newEmptyItem(id string) completion.Item {
-	return completion.Item{ID: id, Kind: completion.KindText, Role: engine.RoleDeveloper, Update: &completion.Update{JSON: []byte(emptyUpdate)}}
+	return completion.Item{ID: id, Kind: completion.KindReasoning, IsContinuation: true}
 }
 
 func isEmptyItem(item *completion.Item) bool {
-	return item.Update != nil && string(item.Update.JSON) == emptyUpdate
+	return item.Kind == completion.KindReasoning && len(item.Texts) == 0
 }
 
 // isReference reports whether the item stands for one that its conversation had when it was read.
@@ -44,13 +41,13 @@ func (i *conversationItem) isReference() bool { return isEmptyItem(&i.Item) && i
 func (i *conversationItem) isRepeatedBy(other *conversationItem) bool {
 	stored, sent := &i.Item, &other.Item
 	switch {
-	case other.isReference(), isEmptyItem(sent) && stored.Kind == completion.KindReasoning:
+	case other.isReference(), isEmptyItem(sent) && !isEmptyItem(stored) && stored.Kind == completion.KindReasoning:
 		return true
 	case stored.Kind != sent.Kind || stored.Role != sent.Role || stored.CallID != sent.CallID:
 		return false
 	case stored.Kind == completion.KindToolCall && itemIDPattern.MatchString(stored.ID):
 		return true
-	case stored.Update != nil || sent.Update != nil:
+	case stored.Update != nil || sent.Update != nil || isEmptyItem(stored):
 		return bytes.Equal(i.JSON, other.JSON)
 	}
 	isSameImage := func(a, b *completion.Image) bool { return a.Data == nil || b.Data == nil || a.Digest == b.Digest }

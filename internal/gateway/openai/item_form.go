@@ -27,7 +27,7 @@ type itemForm struct {
 	// PackedJSON replaces JSON if the item has long strings.
 	PackedJSON []byte `cbor:"3,keyasint,omitempty"`
 	// IsHidden reports that the previous item's JSON includes this item, which is the result of a hosted tool.
-	IsHidden bool `cbor:"4,keyasint,omitempty"`
+	IsHidden bool `cbor:"-"`
 }
 
 // inputElement is an element of a request's input, from which the items from firstIndex to endIndex were read.
@@ -198,4 +198,39 @@ func unpackJSON(packed []byte, item *completion.Item) (text []byte) {
 		}
 	}
 	return text
+}
+
+// Release 5be62f35 rewrites a conversation with only the completion.Item of a pending response's input, and with only
+// that and the JSON of any other item. The following functions keep it from changing which items a conversation lists.
+
+// moveFormIntoItem stores the JSON of an empty item, without its ID, as its otherwise unused Name.
+func (i *conversationItem) moveFormIntoItem() {
+	if isEmptyItem(&i.Item) {
+		i.Item.Name, i.JSON = string(bytes.TrimPrefix(i.JSON, formatIDPrefix(i.Item.ID))), nil
+	}
+}
+
+// restoreForms reverses moveFormIntoItem, and sets IsHidden.
+func restoreForms(items []conversationItem) {
+	for index := range items {
+		current := &items[index]
+		if isEmptyItem(&current.Item) && current.Item.Name != "" {
+			current.JSON, current.Item.Name = append(formatIDPrefix(current.Item.ID), current.Item.Name...), ""
+		}
+		if index > 0 && current.Item.Kind == completion.KindToolResult && current.JSON == nil && current.PackedJSON == nil {
+			previous := &items[index-1]
+			current.IsHidden = previous.Item.CallID == current.Item.CallID && previous.includesResult()
+		}
+	}
+}
+
+// includesResult reports whether the item's form is that of a hosted tool's call.
+func (i *conversationItem) includesResult() bool {
+	text := i.PackedJSON
+	if text == nil {
+		text = i.JSON
+	}
+	fields := bytes.TrimPrefix(text, append(formatIDPrefix(i.Item.ID), `,"type":"`...))
+	itemType, _, _ := bytes.Cut(fields, []byte(`"`))
+	return builtInCalls[string(itemType)].hasResult
 }
