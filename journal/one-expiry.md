@@ -33,8 +33,8 @@ The table lists only tenants that have or had the option, and keeps one without 
 | Assume the last write plus `--resident-timeout` | Renewals and long turns exceed that. |
 | An open residency is in use until a gateway finds it lost, and writes one object | Chosen. An eviction is recognized by its `IdleFor`. |
 
-The scan for lost records finds such a residency within seconds. If etcd has lost the records too, the store's sweep looks at the sessions of the last two `--resident-timeout`s, after each change of the sweeping gateway or of its registration. An older one is found when its last write has timed out, so it stays at most twice as long as it should.
+The scan for lost records finds such a residency within seconds. If etcd has lost the records too, the store's sweep looks at the sessions of the last two `--resident-timeout`s, after each change of the sweeping gateway or of its registration. It waits until their last write is that old, or a quarter of the idle timeout. The first version did not wait, and a test with two clusters on one store showed that a gateway with the wrong directory then ends all running turns. An older one is found when its last write has timed out, so it stays at most twice as long as it should.
 
 ## Cost
 
-Each member has one more watch. Each idle session that loses all its nodes takes one more write, and its timeout restarts. A new sweeping gateway reads the recent sessions once more, and asks for the status of the resident ones. The first sweep after an upgrade or a rollback reads every session. Nothing was added to a request's path but a map lookup.
+Each member has one more watch. Each idle session that loses all its nodes takes one more write, and its timeout restarts. A new sweeping gateway makes the sweeps read the recent sessions once more. The first sweep after an upgrade or a rollback reads every session. Nothing was added to a request's path but a map lookup.

@@ -71,8 +71,15 @@ func TestSweepChecksOpenResidenciesOnRequest(t *testing.T) {
 		}
 	}
 	f.checksResidencies = true
-	if checked := f.sweepAfter(day); !slices.Equal(checked, []string{"/open"}) {
+	if checked := f.sweepAfter(time.Minute); len(checked) > 0 {
+		t.Errorf("the sweep checks %q, which a node may still have", checked)
+	}
+	f.checksResidencies = false
+	if checked := f.sweepAfter(2 * time.Hour); !slices.Equal(checked, []string{"/open"}) {
 		t.Errorf("the sweep checks %q, expected the open residency", checked)
+	}
+	if checked := f.sweepAfter(time.Hour); len(checked) > 0 {
+		t.Errorf("the sweep checks %q again", checked)
 	}
 }
 

@@ -21,7 +21,9 @@ type Summary struct {
 	// InspectedUntil is a time on the store's clock. A sweep has read each session whose last object is older.
 	// Its JSON name differs from that of release 5be62f35, which needs other fields for those sessions.
 	InspectedUntil time.Time `json:"read_until"`
-	ObjectCount    int       `json:"object_count"`
+	// ResetAt is the start of the last sweep before which a directory may have lost records.
+	ResetAt     time.Time `json:"reset_at,omitzero"`
+	ObjectCount int       `json:"object_count"`
 	// Tenants has the bytes of each tenant's objects.
 	Tenants map[string]int64 `json:"tenants"`
 	// Options has the retention.Policy.Options of those tenants, as far as they are known.

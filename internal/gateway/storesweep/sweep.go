@@ -31,6 +31,8 @@ const (
 	inspectionConcurrency = 32
 	// writeDuration covers the time from an object's ModTime until a listing shows it.
 	writeDuration = 15 * time.Second
+	// A lost residency is looked for after at most one part in residencyCheckDivisor of its idle timeout.
+	residencyCheckDivisor = 4
 	// maxLastUseCount bounds Summary.LastUses.
 	maxLastUseCount = 100_000
 )
@@ -69,8 +71,11 @@ func Sweep(ctx context.Context, config Config, now time.Time, checksResidencies 
 	}
 	config.Retention.SetSweptOptions(previous.Options)
 	s := &sweep{Config: config, now: now, previous: previous, checksResidencies: checksResidencies, next: &Summary{
-		StartedAt: now, Tenants: map[string]int64{}, Options: map[string]time.Duration{}, LastUses: map[string]time.Time{},
+		StartedAt: now, ResetAt: previous.ResetAt, Tenants: map[string]int64{}, Options: map[string]time.Duration{}, LastUses: map[string]time.Time{},
 	}}
+	if checksResidencies {
+		s.next.ResetAt = now
+	}
 	for object, err := range listObjects(ctx, config.Bucket, summaryPrefix) {
 		if err != nil {
 			return false, err
@@ -127,13 +132,26 @@ func (s *sweep) isDue(listed *chain) bool {
 	if !isRecorded {
 		usedAt = writtenAt
 	}
-	return writtenAt.After(s.previous.InspectedUntil) || s.hasTimedOut(listed.key, usedAt, 0) || s.needsResidencyCheck(listed) || s.hasOldPurge(listed)
+	return writtenAt.After(s.previous.InspectedUntil) || usedAt.IsZero() || s.hasTimedOut(listed.key, usedAt, 0) || s.needsResidencyCheck(listed) || s.hasOldPurge(listed)
 }
 
-// needsResidencyCheck reports whether the session may have lost a residency that no gateway has noticed.
+// needsResidencyCheck reports whether the session may have lost a residency that no gateway has noticed. The check ends a
+// residency that the directory does not show, so it waits until a live one would have ended, or the expiry would be late.
 func (s *sweep) needsResidencyCheck(listed *chain) bool {
+	tenantName, _ := tenant.SplitKey(listed.key)
+	policy, _ := s.Retention.GetPolicy(false)
+	writtenAt := listed.getHead().ModTime
+	dueAt := writtenAt.Add(min(2*s.ResidentTimeout, policy.GetIdleTimeout(tenantName, 0)/residencyCheckDivisor))
 	usedAt, isRecorded := s.previous.LastUses[listed.key]
-	return isRecorded && usedAt.IsZero() || s.checksResidencies && s.previous.StartedAt.Sub(listed.getHead().ModTime) < 2*s.ResidentTimeout
+	switch {
+	case s.now.Before(dueAt):
+		return false
+	case isRecorded && usedAt.IsZero():
+		return true
+	case s.checksResidencies:
+		return s.previous.StartedAt.Sub(writtenAt) < 2*s.ResidentTimeout
+	}
+	return dueAt.After(s.previous.StartedAt) && !writtenAt.After(s.previous.ResetAt)
 }
 
 // hasOldPurge reports whether the chain starts with an emptied object, and its first other one is past GracePeriod.
