@@ -8,6 +8,8 @@
 
 Progress alone, which was built first, failed the script: its store sends an object only after the whole delay, like a proxy that buffers. The SDKs show no progress of a write either. Size alone was rejected, because small objects can be written at any rate, and an eviction joins them into one.
 
+The queue's timeout still ends a turn's wait. The gateway then restores the session in the background, so that the retry finds it on the nodes.
+
 **Cost.** A hung read of a large object fails later: after 13 s for 1 MiB.
 
-**Tests.** `TestOnlyAStalledReadTimesOut`, and `TestLargeSessionIsRestoredFromASlowStore`.
+**Tests.** `TestOnlyAStalledReadTimesOut`, `TestLargeSessionIsRestoredFromASlowStore` and `TestRestoreContinuesAfterTheQueueTimeout`.

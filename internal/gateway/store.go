@@ -115,6 +115,9 @@ func (g *Gateway) observeStoreMembers(members []*wire.Member) {
 func (g *Gateway) listStoreProblems() (problems []string) {
 	if g.storeRunner != nil {
 		problems = g.storeRunner.ListProblems()
+		if refusal := g.service.CheckStoreSpace(context.Background(), 0); refusal != nil {
+			problems = append(problems, refusal.Message)
+		}
 	}
 	if problem, _ := g.storeMismatch.Load().(string); problem != "" {
 		problems = append(problems, problem)

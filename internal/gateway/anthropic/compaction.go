@@ -111,7 +111,7 @@ func (f compactingFormat) FindSummary() (*completion.Output, *api.Error) {
 		return nil, nil
 	}
 	operation := completion.GetKeyedTurnID(request).NewOperation(wire.OperationStatus)
-	operation.NeedsSource = true
+	operation.NeedsSource, operation.Lifetime = true, wire.LifetimeReplayable // Messages are not in the store.
 	reply, err := f.conversation.Service.Call(request.Context(), request.Tenant, operation)
 	if err != nil && err.Retryable {
 		return nil, err

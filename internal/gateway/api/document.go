@@ -136,6 +136,9 @@ func (s *Service) admitDocument(request *Request, change *DocumentChange, addedS
 		if err := s.config.StoredUsage.CheckQuota(request.Context(), request.Tenant); err != nil {
 			return NewError(CodeQuotaExceeded, err.Error())
 		}
+		if refusal := s.CheckStoreSpace(request.Context(), len(change.Value)); refusal != nil {
+			return refusal
+		}
 	}
 	s.config.StoredUsage.AddEstimate(request.Tenant, int64(max(addedSize, 0)))
 	return nil

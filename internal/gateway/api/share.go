@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"runtime"
 	"sync"
+	"sync/atomic"
 
 	"golang.org/x/sync/semaphore"
 
@@ -78,6 +79,7 @@ func (a *poolAccount) release(amount int64) {
 type shareTable struct {
 	bodyMemory, outputMemory, connections sharedPool
 	processorSlots                        chan struct{}
+	loadMemory                            *semaphore.Weighted
 
 	mutex  sync.Mutex
 	shares map[string]*share
@@ -92,11 +94,16 @@ type share struct {
 	tenantSlots, gatewaySlots chan struct{}
 	backlogWindow             chan struct{}
 	sourceWindow, storeWindow *semaphore.Weighted
+	loadMemory                *semaphore.Weighted
 
 	mutex sync.Mutex
 	// sessionReaders is indexed by session key.
 	sessionReaders            map[string]int
 	readerCount, surplusCount int64
+	// keyCheckTime is the time, in Unix nanoseconds, from which Service.checkNewTurn asks the store again.
+	keyCheckTime atomic.Int64
+	// restores has the keys of Service.continueRestore.
+	restores sync.Map
 }
 
 func newShareTable() *shareTable {
@@ -106,6 +113,7 @@ func newShareTable() *shareTable {
 		outputMemory:   sharedPool{ratio: bodyMemoryRatio, free: getOutputMemorySize()},
 		connections:    sharedPool{ratio: connectionRatio, free: connectionCount - connectionCount/unsharedConnectionDivisor},
 		processorSlots: make(chan struct{}, 2*min(max(runtime.GOMAXPROCS(0)/4, 1), maxTenantProcessors)),
+		loadMemory:     semaphore.NewWeighted(gatewayLoadSize),
 		shares:         map[string]*share{},
 	}
 }
@@ -123,6 +131,7 @@ func (t *shareTable) getShare(tenantName string) *share {
 			backlogWindow:  make(chan struct{}, backlogWindowSize),
 			sourceWindow:   semaphore.NewWeighted(maxTenantSourceParts),
 			storeWindow:    semaphore.NewWeighted(maxTenantStoreCalls),
+			loadMemory:     semaphore.NewWeighted(tenantLoadSize),
 			sessionReaders: map[string]int{},
 		}
 	}

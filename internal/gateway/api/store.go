@@ -8,7 +8,10 @@ import (
 	"sync"
 	"time"
 
+	"golang.org/x/sync/semaphore"
+
 	"github.com/caldera-inference/tandem/internal/gateway/cellpool"
+	"github.com/caldera-inference/tandem/internal/gateway/queue"
 	"github.com/caldera-inference/tandem/internal/gateway/router"
 	"github.com/caldera-inference/tandem/internal/gateway/storerouter"
 	"github.com/caldera-inference/tandem/internal/member/tenant"
@@ -23,6 +26,8 @@ const (
 	storeTimeout = 7500 * time.Millisecond
 	// finishTimeout replaces it for the error of a stream.
 	finishTimeout = 2 * time.Second
+	// After a check of an idempotency key has exceeded keyCheckTimeout, there is none for keyCheckPause.
+	keyCheckTimeout, keyCheckPause = 500 * time.Millisecond, 10 * time.Second
 	// maxTenantStoreCalls of one tenant's loads and changes run at once.
 	maxTenantStoreCalls = 64
 )
@@ -48,12 +53,15 @@ func (e storeEnvironment) CallStore(parent context.Context, call func(context.Co
 	ctx, cancel := objectstore.WithStallTimeout(parent, e.timeout)
 	defer cancel()
 	tenantName, _ := tenant.SplitKey(e.key)
-	window := e.service.shares.getShare(tenantName).storeWindow
+	share := e.service.shares.getShare(tenantName)
+	window := share.storeWindow
 	if err := window.Acquire(ctx, 1); err != nil {
 		return err
 	}
 	defer window.Release(1)
-	err := call(ctx, sessionstore.Store{Bucket: e.service.config.Store, Concurrency: sessionstore.DefaultConcurrency})
+	memory := loadReservation{pools: [2]*semaphore.Weighted{share.loadMemory, e.service.shares.loadMemory}}
+	defer memory.releaseMemory()
+	err := call(ctx, sessionstore.Store{Bucket: e.service.config.Store, Concurrency: sessionstore.DefaultConcurrency, ReserveMemory: memory.reserveMemory})
 	if errors.Is(err, sessionstore.ErrCorrupt) {
 		e.service.config.Logger.Error("stored session is damaged", tenant.DescribeKey(e.key), "error", err)
 	}
@@ -68,7 +76,11 @@ func (c *Call) routeOperation(ctx context.Context, operation wire.Request) *wire
 	tenantName, _ := tenant.SplitKey(operation.Key)
 	operation.IdleTimeout = s.config.Keys.GetKeys().GetIdleTimeout(tenantName)
 	if s.config.Store == nil {
-		return s.config.Cells.Call(ctx, operation, handler)
+		reply := s.config.Cells.Call(ctx, operation, handler)
+		if reply.Code == wire.CodeNameStored { // Only a gateway with the store can continue that chain.
+			return &wire.Reply{Code: wire.CodeStoreUnavailable, Message: "this id has been used in the store, and this gateway has no --store"}
+		}
+		return reply
 	}
 	result := s.routeThroughStore(ctx, &operation, handler)
 	if result.Session != nil && c.hasEvents {
@@ -85,15 +97,62 @@ func (s *Service) routeThroughStore(ctx context.Context, operation *wire.Request
 			return result
 		}
 	}
+	if refusal := s.checkNewTurn(ctx, operation); refusal != nil {
+		return storerouter.Result{Reply: &wire.Reply{Code: refusal.Code, Message: refusal.Message}}
+	}
 	result := storerouter.Route(ctx, s.newStoreEnvironment(operation.Key, handler), *operation)
+	if result.Code != wire.CodeOK && operation.Lifetime.IsStored() && !operation.KeyIsNew && errors.Is(context.Cause(ctx), queue.ErrTimeout) {
+		s.continueRestore(operation.Key)
+	}
 	if result.Session != nil {
 		loaded.Store(result.Session)
 	}
 	return result
 }
 
+// checkNewTurn refuses a stored turn for which the store has no room, and an unstored one whose idempotency key is that
+// of a session in the store. An unstored turn proceeds unless the store answers in time.
+func (s *Service) checkNewTurn(parent context.Context, operation *wire.Request) *Error {
+	tenantName, _ := tenant.SplitKey(operation.Key)
+	switch keyCheckTime := &s.shares.getShare(tenantName).keyCheckTime; {
+	case operation.Operation >= wire.OperationRead:
+	case operation.Lifetime.IsStored():
+		return s.CheckStoreSpace(parent, len(operation.Source)+len(operation.Parameters)+wire.TokenSize*len(operation.Input))
+	case operation.Lifetime == wire.LifetimeReplayable && time.Now().UnixNano() >= keyCheckTime.Load():
+		ctx, cancel := context.WithTimeout(parent, keyCheckTimeout)
+		defer cancel()
+		isTaken := storerouter.IsKeyOnlyStored(ctx, s.newStoreEnvironment(operation.Key, nil), operation.Key)
+		if isTaken {
+			return NewError(wire.CodeConflict, "a session with this id was created by a different request")
+		}
+		if ctx.Err() != nil && parent.Err() == nil {
+			keyCheckTime.Store(time.Now().Add(keyCheckPause).UnixNano())
+		}
+	}
+	return nil
+}
+
+// AreHomesAvailable reports whether a session with key could be created or restored now.
+func (s *Service) AreHomesAvailable(key string) bool { return s.config.Cells.AreHomesAvailable(key) }
+
+// continueRestore follows a turn whose time has ended, perhaps during a slow restore. The client's retry then finds the
+// session resident.
+func (s *Service) continueRestore(key string) {
+	tenantName, _ := tenant.SplitKey(key)
+	restores := &s.shares.getShare(tenantName).restores
+	if _, isRunning := restores.LoadOrStore(key, nil); !isRunning {
+		go func() {
+			defer restores.Delete(key)
+			storerouter.Restore(s.serving, s.newStoreEnvironment(key, nil), key)
+		}()
+	}
+}
+
 // Restore is storerouter.Restore.
 func (s *Service) Restore(ctx context.Context, key string) {
+	if !s.AreHomesAvailable(key) {
+		return
+	}
 	if slot := &getRequest(ctx).slot; slot.release() {
 		defer slot.acquire(context.WithoutCancel(ctx))
 	}
@@ -108,6 +167,9 @@ func (s *Service) Branch(ctx context.Context, owner tenant.Tenant, source wire.R
 	getRequest(ctx).slot.release()
 	if err := s.config.StoredUsage.CheckQuota(ctx, owner); err != nil {
 		return nil, NewError(CodeQuotaExceeded, err.Error())
+	}
+	if refusal := s.CheckStoreSpace(ctx, 0); refusal != nil {
+		return nil, refusal
 	}
 	reply := storerouter.Branch(ctx, s.newStoreEnvironment(key, nil), source, key, wire.UID(rand.Uint64()|1)).Reply
 	if reply.Code != wire.CodeOK {

@@ -106,6 +106,9 @@ func (p *Pool) GetTable() *cell.Table { return p.router.GetTable() }
 // IsModelUnknown is cellrouter.Router.IsModelUnknown.
 func (p *Pool) IsModelUnknown(model string) bool { return p.router.IsModelUnknown(model) }
 
+// AreHomesAvailable is cellrouter.Router.AreHomesAvailable.
+func (p *Pool) AreHomesAvailable(key string) bool { return p.router.AreHomesAvailable(key) }
+
 // ListDepartedNodes is cellrouter.Router.ListDepartedNodes.
 func (p *Pool) ListDepartedNodes() []*wire.Member { return p.router.ListDepartedNodes() }
 

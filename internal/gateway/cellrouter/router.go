@@ -91,6 +91,12 @@ func (r *Router) IsModelUnknown(model string, excludedCells ...wire.CellID) bool
 	})
 }
 
+// AreHomesAvailable reports whether the cells that decide about key appear to work.
+func (r *Router) AreHomesAvailable(key string) bool {
+	table := r.GetTable()
+	return len(table.ListCells(cell.Active)) > 0 && !slices.ContainsFunc(table.ListHomes(key), func(id wire.CellID) bool { return !r.Balancer.IsAvailable(id) })
+}
+
 // ListDepartedNodes returns the nodes of all cells that have no registration, but may return.
 func (r *Router) ListDepartedNodes() (nodes []*wire.Member) {
 	for _, entry := range r.GetTable().Entries {

@@ -87,6 +87,9 @@ func (h handlers) appendToPrevious(header http.Header, request *api.Request, ori
 	if err != nil {
 		return nil, err
 	}
+	if previous.isFromStore && !h.service.AreHomesAvailable(request.Tenant.MakeKey(previous.turn.SessionID)) {
+		return nil, nil // A new session can start in another cell.
+	}
 	model := h.service.GetModel(r.options.Model)
 	// Only one response can become the session's next turn, so that may keep a random seed.
 	isSameSampler := model.Name == previous.metadata.Options.Model && (!r.options.HasSeed || r.options.Seed == previous.callIDs.Seed)

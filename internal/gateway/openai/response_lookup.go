@@ -42,6 +42,7 @@ type storedResponse struct {
 	doneID uint64
 	// isEvictedEnd reports that the response is the last turn of a session that is only in the store.
 	isEvictedEnd bool
+	isFromStore  bool
 }
 
 func (q responseQuery) newOperation(kind wire.Operation) (wire.Request, *api.Error) {
@@ -87,7 +88,7 @@ func (q responseQuery) decodeReply(reply *wire.Reply) (*storedResponse, *api.Err
 		saved.summary = items[len(items)-1].GetSummary()
 	}
 	saved.callIDs = completion.CallIDs{InputHash: saved.metadata.InputHash, Seed: reply.Turn.Seed}
-	return &storedResponse{savedResponse: saved, items: items, doneID: reply.Turn.DoneID, isEvictedEnd: reply.IsFromStore && reply.Status.LastEventID == reply.Turn.DoneID}, nil
+	return &storedResponse{savedResponse: saved, items: items, doneID: reply.Turn.DoneID, isFromStore: reply.IsFromStore, isEvictedEnd: reply.IsFromStore && reply.Status.LastEventID == reply.Turn.DoneID}, nil
 }
 
 // findResponse returns a response without reading its events.

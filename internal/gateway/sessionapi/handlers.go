@@ -2,6 +2,7 @@
 package sessionapi
 
 import (
+	"crypto/rand"
 	"fmt"
 	"net/http"
 
@@ -85,8 +86,19 @@ func (h handlers) streamTurn(writer http.ResponseWriter, request *api.Request, o
 	return h.streamOperation(writer, request, operation)
 }
 
+// generateBranchID prefers an ID whose home cell is available.
+func (h handlers) generateBranchID(request *api.Request) (id string) {
+	const maxDrawCount = 32
+	for range maxDrawCount {
+		if id = rand.Text(); h.service.AreHomesAvailable(request.Tenant.MakeKey(id)) {
+			break
+		}
+	}
+	return id
+}
+
 func (h handlers) branchSession(writer http.ResponseWriter, request *api.Request) *api.Error {
-	source, key, err := parseBranch(request)
+	source, key, err := parseBranch(request, h.generateBranchID(request))
 	if err != nil {
 		return err
 	}

@@ -90,7 +90,7 @@ func parseTurn(request *api.Request) (wire.Request, *completion.Options, *api.Er
 }
 
 // parseBranch returns an operation that names the last event to copy, and the key of the new session.
-func parseBranch(request *api.Request) (source wire.Request, key string, err *api.Error) {
+func parseBranch(request *api.Request, generatedID string) (source wire.Request, key string, err *api.Error) {
 	if source, _, err = parseSessionOperation(wire.OperationStatus, request); err != nil {
 		return source, "", err
 	}
@@ -99,7 +99,7 @@ func parseBranch(request *api.Request) (source wire.Request, key string, err *ap
 	if source.After = after.GetUint(); source.After == 0 {
 		after.RecordRefusal("is required: it is the ID of the done event from which the new session continues")
 	}
-	sessionID := rand.Text()
+	sessionID := generatedID
 	if idField := body.GetField("id"); !idField.IsNull() {
 		sessionID = idField.GetString()
 	}

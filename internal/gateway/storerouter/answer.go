@@ -116,3 +116,10 @@ func describeLoss(reply *wire.Reply, session *sessionstore.Session) Result {
 	}
 	return Result{Reply: loss}
 }
+
+// IsKeyOnlyStored reports whether the store has a session with key, and no cell has any. It is false after an error.
+func IsKeyOnlyStored(ctx context.Context, environment Environment, key string) bool {
+	p := &procedure{environment: environment, request: wire.Request{Operation: wire.OperationStatus, Key: key, IsSweep: true}}
+	session, err := p.loadSession(ctx, false)
+	return err == nil && session.Exists() && !p.mayBeExpired(ctx, session) && isNotResident(environment.RouteToCell(ctx, p.request))
+}

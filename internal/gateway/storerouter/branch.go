@@ -53,6 +53,7 @@ func readSnapshot(ctx context.Context, environment Environment, source wire.Requ
 	}
 	doneID := source.After
 	source.Operation, source.After, source.HasAfter = wire.OperationStatus, doneID-1, true
+	source.NeedsSource, source.SourceLimit = true, 1 // The store then answers also while the session's cell is gone.
 	status := Route(ctx, environment, source)
 	switch {
 	case status.Code == wire.CodeInvalidRequest || status.Code == wire.CodeOK && status.Turn.DoneID != doneID:
@@ -76,8 +77,11 @@ func readSnapshot(ctx context.Context, environment Environment, source wire.Requ
 			return refuse("the session has turns of the Responses API, which branches by previous_response_id")
 		}
 	}
-	state := session.ReadState(log.FindTurn(doneID - 1))
-	if len(state) == 0 && len(session.ReadState(log.FindTurn(max(log.CountEvents(), 1)-1))) > 0 {
+	turn := log.FindTurn(doneID - 1)
+	state := session.ReadState(turn)
+	// Only a turn that ran when the store was turned on has stored tokens without an end.
+	last, hasTokens := log.FindTurn(log.CountEvents()-1), doneID > uint64(turn.Index+1)
+	if len(state) == 0 && hasTokens && (last.DoneID == 0 || len(session.ReadState(last)) > 0) {
 		return refuse("event %d has no engine state, because its turn ended before the store was turned on", doneID)
 	}
 	return &sessionstore.Object{

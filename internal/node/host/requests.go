@@ -88,7 +88,7 @@ func (d *dispatcher) serveWithoutSession(c *call.Call) {
 		c.SendReply(wire.Reply{Code: wire.CodeModelNotFound, Message: fmt.Sprintf("no node serves model %q", request.Model)})
 	case request.Operation == wire.OperationCreate && !n.Directory.IsConnected(n.Now.Running):
 		c.SendReply(wire.Reply{Code: wire.CodeDirectoryUnavailable})
-	case c.CreatesSession() && request.Lifetime.IsStored() && n.Storage.IsUnavailable():
+	case c.CreatesSession() && request.Lifetime.IsStored() && n.Storage.IsUnavailableFor(c.Gateway):
 		c.SendReply(n.Storage.NewUnavailableReply(wire.Record{}))
 	case !n.Scheduler.IsHealthy():
 		c.SendReply(c.RecordRefusal(wire.ResourceEngine))

@@ -20,7 +20,7 @@ func (s *Session) ServeCall(c *call.Call) {
 		s.isRequested = true
 		s.needsRead = s.needsRead || request.Epoch > s.record.Epoch
 		c.SendRetry(s.record)
-	case s.isInMissingStore() || (s.node.Storage.IsMissing() && c.StartsTurn() && s.log.HasStoredTurn()):
+	case s.needsMissingStore(c):
 		s.owner.refuseWithoutStore(c)
 	case (request.Operation == wire.OperationDelete || request.Operation == wire.OperationCancel) && s.owner.hasOnlyUnnamedTurn():
 		s.owner.queueReply(c, wire.Reply{Code: wire.CodeNotFound})

@@ -55,6 +55,11 @@ func (o *owner) awaitsStoreChange() bool {
 // isInMissingStore reports whether the session is in a store that the node lacks (rule S6).
 func (s *Session) isInMissingStore() bool { return s.node.Storage.IsMissing() && s.log.IsInStore() }
 
+// needsMissingStore reports whether c needs a store that the node lacks (rule S6).
+func (s *Session) needsMissingStore(c *call.Call) bool {
+	return s.node.Storage.IsMissingFor(c.Gateway) && (s.log.IsInStore() || c.StartsTurn() && s.log.HasStoredTurn())
+}
+
 // isKeptInStore reports whether the loss of the session's nodes would lose none of its turns.
 func (o *owner) isKeptInStore() bool {
 	s := o.session
@@ -137,16 +142,21 @@ func (o *owner) closeLog(action wire.StoreAction) {
 }
 
 // holdReply keeps reply, and reports true, if it reveals something that the store lacks. The start of a stream reveals only
-// its turn's start, so no token waits for another object when its reader returns (rule S2).
+// its turn's start, so no token waits for another object when its reader returns (rule S2). The source of an ended turn
+// reveals only that turn.
 func (o *owner) holdReply(c *call.Call, reply *wire.Reply) bool {
 	s := o.session
-	if !o.writer.IsPending() {
+	// An unstored turn can never continue this session, and its gateway starts another.
+	isUnstoredTurn := c.StartsTurn() && c.Request.Operation != wire.OperationCreate && !c.Request.Lifetime.IsStored()
+	if !o.writer.IsPending() || isUnstoredTurn && reply.Code == wire.CodeConflict {
 		return false
 	}
 	boundaries := s.log.ListBoundaries()
 	length := int(boundaries[len(boundaries)-1].End)
 	if reply.Code == wire.CodeOK && c.Request.Operation.HasEvents() {
 		length = s.log.FindTurn(reply.Turn.After).End
+	} else if reply.Code == wire.CodeOK && c.Request.Operation == wire.OperationStatus && c.Request.NeedsSource && reply.Turn.DoneID != 0 {
+		length = s.log.ReadEventEnd(reply.Turn.DoneID)
 	}
 	if o.writer.CoversLength(length) {
 		return false

@@ -43,6 +43,8 @@ type Client struct {
 	device   Device
 
 	isOn, isMissing, hasGatewayWithoutStore bool
+	// exemptGateways have no store, like the node. Beside them, one with a store may still drain its streams.
+	exemptGateways map[wire.MemberID]bool
 	// isCopy and isDisputed are the arguments of SetCopy and SetDisputed.
 	isCopy, isDisputed  bool
 	jobCount            int
@@ -68,11 +70,28 @@ func (c *Client) SetMembers(members []*wire.Member) (hasTurnedOn bool) {
 	hasTurnedOn = (isShared || isUnanimous) && !c.isOn
 	c.isOn, c.isMissing = c.isOn || hasTurnedOn, !isShared && slices.ContainsFunc(members, hasStore)
 	c.hasGatewayWithoutStore = slices.ContainsFunc(members, func(member *wire.Member) bool { return member.Kind == wire.KindGateway && member.Store != store })
+	c.exemptGateways = map[wire.MemberID]bool{}
+	for _, member := range members {
+		if member.Kind == wire.KindGateway && member.Store == "" && store == "" {
+			c.exemptGateways[member.ID] = true
+		}
+	}
 	return hasTurnedOn
 }
 
-// IsMissing reports whether the gateways promise a store that the node lacks. It must then confirm no stored turn (rule S6).
-func (c *Client) IsMissing() bool { return c.isMissing }
+// IsMissing reports whether all gateways promise a store that the node lacks.
+func (c *Client) IsMissing() bool { return c.isMissing && len(c.exemptGateways) == 0 }
+
+// IsMissingFor reports whether gateway may promise a store that the node lacks. The node must then confirm no stored turn
+// to it (rule S6).
+func (c *Client) IsMissingFor(gateway wire.MemberID) bool {
+	return c.isMissing && !c.exemptGateways[gateway]
+}
+
+// IsUnavailableFor is IsUnavailable for a request of gateway.
+func (c *Client) IsUnavailableFor(gateway wire.MemberID) bool {
+	return c.IsUnavailable() && !c.exemptGateways[gateway]
+}
 
 // SetCopy records whether the node's store has only the name of the gateways' one, which makes it unavailable (rule S6).
 func (c *Client) SetCopy(isCopy bool) { c.isCopy = isCopy }

@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"crypto/rand"
 	"encoding/json"
 	"fmt"
 	"io"
@@ -17,6 +18,7 @@ import (
 	"time"
 
 	"github.com/caldera-inference/tandem/internal/operations/cluster"
+	"github.com/caldera-inference/tandem/internal/protocol/cell"
 	"github.com/caldera-inference/tandem/internal/store/objectstore/buckettest"
 	"github.com/caldera-inference/tandem/internal/testtools/longtest"
 )
@@ -209,4 +211,30 @@ func TestMemberRefusesAnUnusableStore(t *testing.T) {
 	location := buckettest.FormatS3URL(server.URL, "")
 	requireContains(t, runTandem(t, 1, "node", "--store", location), "--store "+location, "put-if-absent is not atomic")
 	requireContains(t, runTandem(t, 1, "node", "--max-protocol-version=4"), "max-protocol-version 4 must be from 5 to 6")
+}
+
+func TestStoredSessionsContinueWhileTheirCellIsGone(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
+	f := startCells(t, "--resident-timeout=1s")
+	var sessionID, responseID string
+	waitUntil(t, "cell-1 has a session and a response", func() bool {
+		created := f.sendRequest(0, "POST", "sessions", `{"model":"fake","prompt":"Hello","max_tokens":1}`)
+		if id, _ := cell.ParseKey(created.sessionID); id == 1 {
+			sessionID = created.sessionID
+		}
+		_, response := callGateway(f.Cluster, "POST", "/v1/responses", fmt.Sprintf(`{"model":"fake-agent","input":"%s","max_output_tokens":16}`, rand.Text()))
+		if id, _ := cell.ParseKey(strings.Split(response.ID+"_", "_")[1]); id == 1 {
+			responseID = response.ID
+		}
+		return sessionID != "" && responseID != ""
+	})
+	f.signalMembers(syscall.SIGKILL, f.Coordinators[1], f.Nodes[2], f.Nodes[3])
+	for path, body := range map[string]string{
+		"/v1/sessions/" + sessionID + "/branch": `{"after":2}`,
+		"/v1/responses":                         `{"input":"Go on.","max_output_tokens":16,"previous_response_id":"` + responseID + `"}`,
+	} {
+		if status, response := callGateway(f.Cluster, "POST", path, body); status != http.StatusOK {
+			t.Errorf("%s has status %d: %s", path, status, response.body)
+		}
+	}
 }

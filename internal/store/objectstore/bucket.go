@@ -16,6 +16,8 @@ var (
 	ErrNotFound = errors.New("object not found")
 	// ErrExists reports that Create found an object at the key.
 	ErrExists = errors.New("object already exists")
+	// ErrFull is the result of CheckSpace.
+	ErrFull = errors.New("the store's volume is nearly full")
 )
 
 // Object describes a listed object.
@@ -46,6 +48,9 @@ type Bucket interface {
 	// List yields the objects below prefix at any depth, in ascending order of their keys. The prefix is empty or ends
 	// with "/". An error ends the sequence.
 	List(ctx context.Context, prefix string) iter.Seq2[Object, error]
+	// CheckSpace returns ErrFull if size further bytes would leave too little for the turns that run and for deletions,
+	// which write before they free anything.
+	CheckSpace(ctx context.Context, size int64) error
 	// Close releases the connections.
 	Close() error
 }

@@ -112,5 +112,8 @@ func (m *Memory) List(ctx context.Context, prefix string) iter.Seq2[Object, erro
 	}
 }
 
+// CheckSpace implements Bucket.
+func (m *Memory) CheckSpace(context.Context, int64) error { return nil }
+
 // Close implements Bucket.
 func (m *Memory) Close() error { return nil }

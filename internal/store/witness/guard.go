@@ -188,5 +188,10 @@ func (g *Guard) List(ctx context.Context, prefix string) iter.Seq2[objectstore.O
 	return g.bucket.List(ctx, prefix)
 }
 
+// CheckSpace implements objectstore.Bucket.
+func (g *Guard) CheckSpace(ctx context.Context, size int64) error {
+	return g.bucket.CheckSpace(ctx, size)
+}
+
 // Close implements objectstore.Bucket.
 func (g *Guard) Close() error { return g.bucket.Close() }

@@ -95,3 +95,35 @@ func TestUnwritableObjectIsNoOutage(t *testing.T) {
 		}
 	})
 }
+
+func TestGatewayWithTheStoreDoesNotBlockItsRemoval(t *testing.T) {
+	runStoreScript(t, nil, func(w *world) {
+		w.requestOutcome(newStoredCreate(storedKey, 1), wire.CodeOK, 2)
+		w.store.isOff = true
+		w.faults.count++
+		w.gateways[1].crashGateway(false, 0)
+		for index := range w.nodes {
+			w.nodes[index].startDrain(15*time.Second, func() { w.startNode(index) })
+			w.runFor(5 * time.Second)
+		}
+		w.requestOutcome(newStoredCreate("0/session-1", 1), wire.CodeStoreUnavailable, 0)
+		turn := w.startCallAt(w.gateways[1], wire.Request{Operation: wire.OperationTurn, Key: storedKey, After: 2, MaxTokens: 1})
+		created := w.startCallAt(w.gateways[1], newStoredCreate("0/session-2", 1))
+		if w.waitUntil("call hangs", w.findOpenCall); turn.cursor != 4 || created.cursor != 2 {
+			w.failCheck("wrong outcome", "the turns through the gateway without a store end at the events %d and %d", turn.cursor, created.cursor)
+		}
+		if w.runFor(time.Second); len(w.listUsageRecords()) != 3 {
+			w.failCheck("wrong usage record", "%d turns are billed, expected 3", len(w.listUsageRecords()))
+		}
+	})
+}
+
+func TestSourceOfEndedTurnIsReadableAfterARefusedTurn(t *testing.T) {
+	runStoreScript(t, nil, func(w *world) {
+		w.requestOutcome(newStoredCreate(storedKey, 1), wire.CodeOK, 2)
+		w.store.faults = []storeFault{{end: time.Hour, share: 1, isLost: true}}
+		w.requestOutcome(wire.Request{Operation: wire.OperationTurn, Key: storedKey, After: 2, MaxTokens: 3}, wire.CodeStoreUnavailable, 0)
+		w.requestOutcome(wire.Request{Operation: wire.OperationStatus, Key: storedKey, HasAfter: true, NeedsSource: true}, wire.CodeOK, 0)
+		w.requestOutcome(wire.Request{Operation: wire.OperationTurn, Key: storedKey, After: 2, MaxTokens: 1, Lifetime: wire.LifetimeEphemeral}, wire.CodeConflict, 0)
+	})
+}

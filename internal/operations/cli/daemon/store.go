@@ -58,7 +58,7 @@ func (o *StoreOptions) getFailedRecordTTL() time.Duration {
 }
 
 // openStore sets m.Store, if that passes its check. A member also starts during an outage of a store that a registered
-// member has checked, because unstored requests do not need it.
+// member has checked, and on a full volume, because unstored requests do not need it.
 func (m *Member) openStore(location string) error {
 	ctx, cancel := context.WithTimeout(context.Background(), storeCheckTimeout)
 	defer cancel()
@@ -71,7 +71,7 @@ func (m *Member) openStore(location string) error {
 	if err = objectstore.CheckConsistency(ctx, bucket); err == nil {
 		return nil
 	}
-	if errors.Is(err, objectstore.ErrUnsafe) || !m.isStoreInUse() {
+	if errors.Is(err, objectstore.ErrUnsafe) || !objectstore.IsOutOfSpace(err) && !m.isStoreInUse() {
 		return fmt.Errorf("--store %s: %w", location, err)
 	}
 	m.Logger.Error("the store does not answer; stored turns fail until it does", "store", name, "error", err)

@@ -81,8 +81,10 @@ func openDirectory(ctx context.Context, root string) (objectstore.Bucket, string
 	if err != nil {
 		return nil, "", err
 	}
-	if err := bucket.Create(ctx, identityKey, []byte(rand.Text())); err != nil && !errors.Is(err, objectstore.ErrExists) {
-		return nil, "", err
+	if !hasIdentity(root) { // A full volume refuses even a write that would find the key taken.
+		if err := bucket.Create(ctx, identityKey, []byte(rand.Text())); err != nil && !errors.Is(err, objectstore.ErrExists) {
+			return nil, "", err
+		}
 	}
 	identity, err := bucket.Get(ctx, identityKey)
 	bucket.RequireIdentity(identityKey, identity)

@@ -144,4 +144,6 @@ func (c *cloudBucket) List(ctx context.Context, prefix string) iter.Seq2[objects
 	}
 }
 
+func (c *cloudBucket) CheckSpace(context.Context, int64) error { return nil }
+
 func (c *cloudBucket) Close() error { return c.bucket.Close() }

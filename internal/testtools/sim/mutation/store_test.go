@@ -44,7 +44,7 @@ var storeMutations = []mutation{
 		{"node/storage/client.go", "member.Kind == wire.KindGateway && member.Store != \"\"", "member.Store != \"\""},
 	}},
 	{"rule S6: a node without the store confirms turns", detector{"testtools/sim", "TestNodeWithoutTheStoreConfirmsNoStoredTurn"}, []edit{
-		{"node/storage/client.go", "IsMissing() bool { return c.isMissing }", "IsMissing() bool { return false }"},
+		{"node/storage/client.go", "c.isMissing && !c.exemptGateways[gateway]", "false"},
 	}},
 	{"rule S7: a write follows a gap", detector{"testtools/sim", "TestOwnersCompleteARestoredStore"}, []edit{
 		{"node/storage/job.go", "store.WriteNext(", "store.Write("},
