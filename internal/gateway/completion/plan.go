@@ -175,6 +175,7 @@ func (p *Plan) FillOperation(operation *wire.Request) *api.Error {
 	operation.Stop, operation.Tier = p.Stop, p.Tier
 	operation.Features, operation.MinTokens, operation.NeedsTokens = p.Parameters.GetFeatures(), p.Parameters.MinTokens, p.ReturnsTokens
 	operation.Tools = p.Parameters.ListTemplateTools()
+	operation.ForcesSingleCall = p.tools.isForced && p.Parameters.ToolChoice == engine.ToolChoiceRequired
 	if !reflect.ValueOf(p.Parameters).IsZero() {
 		operation.Parameters = jsonbody.Append(nil, &p.Parameters)
 	}

@@ -42,6 +42,7 @@ func (o *Options) ReadToolChoice(body *jsonbody.Object) {
 			field.RecordRefusal("can force only a tool that the client runs, got the type %s", choice.GetField("type"))
 		}
 		o.AllowTool(reference, nameField)
+		o.tools.isForced = reference.Name != ""
 		return
 	}
 	allowed := GetNested(choice, "allowed_tools")

@@ -29,6 +29,8 @@ type toolSet struct {
 	// isRestricted reports that only the tools in allowed may be called.
 	isRestricted bool
 	allowed      []allowedTool
+	// isForced reports that the choice names one tool, which OpenAI's APIs then call exactly once.
+	isForced bool
 	// modePath is that of the field that requires a call.
 	modePath string
 }

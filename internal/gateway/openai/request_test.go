@@ -217,7 +217,10 @@ func TestAcceptedOptions(t *testing.T) {
 		tools + `"tool_choice":"none"`:     setParameters(tools + `"tool_choice":"none"`),
 		tools + `"tool_choice":"required"`: setParameters(tools + `"tool_choice":"required"`),
 
-		tools + `"tool_choice":{"type":"function","function":{"name":"b"}}`:       setParameters(tools + `"tool_choice":"required","allowed_tools":["b"]`),
+		tools + `"tool_choice":{"type":"function","function":{"name":"b"}}`: func(r *wire.Request) {
+			setParameters(tools + `"tool_choice":"required","allowed_tools":["b"]`)(r)
+			r.ForcesSingleCall = true
+		},
 		tools + `"tool_choice":{"type":"allowed_tools","tools":[{"name":"a"}]}`:   setParameters(tools + `"allowed_tools":["a"]`),
 		tools + `"tool_choice":{"type":"allowed_tools","tools":[{"type":"mcp"}]}`: setParameters(tools + `"tool_choice":"none"`),
 	} {

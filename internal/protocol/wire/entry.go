@@ -116,9 +116,10 @@ type Turn struct {
 	Tier        Tier          `cbor:"670,keyasint,omitempty"`
 	// HasImages is the result of that function for the turn's whole Parameters.
 	HasImages bool `cbor:"751,keyasint,omitempty"`
-	// Features and MinTokens are those of the Request.
-	Features  engine.Features `cbor:"770,keyasint,omitempty"`
-	MinTokens int             `cbor:"771,keyasint,omitempty"`
+	// ForcesSingleCall, Features and MinTokens are those of the Request.
+	ForcesSingleCall bool            `cbor:"774,keyasint,omitempty"`
+	Features         engine.Features `cbor:"770,keyasint,omitempty"`
+	MinTokens        int             `cbor:"771,keyasint,omitempty"`
 
 	// Context derives the turn's context from the previous one. Its Keep counts
 	// tokens, and its Suffix holds TokenSize bytes for each.

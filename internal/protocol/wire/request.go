@@ -205,6 +205,9 @@ type Request struct {
 	// Features and MinTokens are those of Parameters. Stop ignores the strings that end in the first MinTokens tokens.
 	Features  engine.Features `cbor:"770,keyasint,omitempty"`
 	MinTokens int             `cbor:"771,keyasint,omitempty"`
+	// ForcesSingleCall sets the SingleToolCall of Parameters, which must not be empty. It is ignored when a repeated
+	// request is compared with the original, because gateways of protocol 5 omit it.
+	ForcesSingleCall bool `cbor:"774,keyasint,omitempty"`
 	// NeedsTokens asks for Reply.Tokens. With OmitsStartToken, a count renders Input as if it followed a context.
 	NeedsTokens     bool `cbor:"772,keyasint,omitempty"`
 	OmitsStartToken bool `cbor:"773,keyasint,omitempty"`

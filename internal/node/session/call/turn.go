@@ -54,7 +54,7 @@ func (c *Call) BuildTurn(log *sessionlog.Log) (*wire.Turn, wire.Reply) {
 		Stop: request.Stop, Metadata: request.Metadata, Trace: request.Trace, InputTokens: len(input), Signature: request.Signature,
 		Fingerprint: settings.Fingerprint, HasNonce: request.Nonce != 0, KeyedNonce: request.GetKeyedNonce(), PromptForm: request.PromptForm,
 		IdleTimeout: min(request.IdleTimeout, nodeconfig.MaxTimeout), Tier: request.Tier, Features: request.Features, MinTokens: request.MinTokens,
-		HasImages: wire.HasImages(request.Parameters),
+		HasImages: wire.HasImages(request.Parameters), ForcesSingleCall: request.ForcesSingleCall,
 	}
 	if isLogOnly := request.IsLogOnly || settings.Engine.IsLogOnly; log.CountTurns() == 0 {
 		turn.CacheSalt, turn.IsLogOnly = request.CacheSalt, isLogOnly

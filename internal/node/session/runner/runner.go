@@ -3,6 +3,7 @@
 package runner
 
 import (
+	"bytes"
 	"slices"
 	"time"
 
@@ -210,6 +211,9 @@ func (r *Runner) startSequence() {
 		FollowsFailure: log.CountFaults() > 0 || r.HasFailed(), IsPlainText: !request.HasNonce && !turn.HasSource, HasStopStrings: log.HasStopStrings(),
 	}
 	start.Parameters, start.Images = log.ReadEngineInput(turn)
+	if fields, isObject := bytes.CutSuffix(start.Parameters, []byte("}")); request.ForcesSingleCall && isObject {
+		start.Parameters = append(slices.Clip(fields), `,"single_tool_call":true}`...)
+	}
 	snapshotHandles, givenCount := r.prepareRestore(start)
 	if !turn.HasStarted {
 		uncachedCount := turn.OutputStart - settings.CountTokens(reusedCount)

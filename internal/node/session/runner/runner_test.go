@@ -186,6 +186,18 @@ func TestThirdFailureWithoutProgressEndsTheTurn(t *testing.T) {
 	}
 }
 
+func TestForcedFunctionIsCalledOnce(t *testing.T) {
+	f := newFixture(nodetest.NewNode(1))
+	f.runner.FinishTurn(wire.FinishCancelled)
+	turn := &wire.Turn{Model: "model", MaxTokens: 1, Fingerprint: f.Settings.Fingerprint, ForcesSingleCall: true, Context: wire.Patch{Keep: 320}}
+	f.Log.SetPatches(turn, []byte(`{"tool_choice":"required"}`), nil)
+	f.Log.AppendEntry(&wire.Entry{Kind: wire.EntryTurn, Turn: turn})
+	f.runner.StartTurn(nil)
+	f.requirePhase(t, PhaseRunning)
+	parameters, err := engine.DecodeParameters(f.start.Sequence.Parameters)
+	nodetest.RequireEqual(t, fmt.Sprint("parameters with the error ", err), parameters, engine.Parameters{ToolChoice: engine.ToolChoiceRequired, SingleToolCall: true})
+}
+
 func TestUnavailableEngineCountsNoFault(t *testing.T) {
 	f := newFixture(nodetest.NewNode(1))
 	for index := range 5 {
