@@ -35,4 +35,4 @@ The verdict after 10 minutes of silence had the same hole: a partition of that l
 
 ## Tests
 
-`TestOutdatedViewLosesNoSession` has the firewall, `TestOwnerStopsBeforeItCanCountAsEnded` the long partition, and `TestSwapRequiresItsPrecondition` the entry. The first two failed with the fix undone. The simulator's check had excused a verdict about a node that refused and had no registration, and no longer does. `TestNewGatewayReportsLoss` now expects a recorded crash at once instead of after 5 s. `TestLostSessionStaysLost` needs a wrong verdict, and now gets it from a false report.
+`TestOutdatedViewLosesNoSession` has the firewall, `TestOwnerStopsBeforeItCanCountAsEnded` the long partition, and `TestSwapRequiresItsPrecondition` the entry. The first two failed with the fix undone. The simulator's check had excused a verdict about a node that refused and had no registration, and no longer does. `TestNewGatewayReportsLoss` now expects a recorded crash at once instead of after 5 s. `TestLostSessionStaysLost` and `TestEndedSessionsStayEnded` need a wrong verdict, and now get it from a false report.

@@ -158,7 +158,7 @@ func TestProtectionLost(t *testing.T) {
 	})
 }
 
-// TestEndedSessionsStayEnded makes all three holders of idle sessions look crashed. One gateway reports
+// TestEndedSessionsStayEnded makes all three holders of idle sessions count as ended. One gateway reports
 // them lost and deletes some. The other, which had served them, is asked once the nodes are back.
 func TestEndedSessionsStayEnded(t *testing.T) {
 	skipWithStore(t, "the loss of idle sessions")
@@ -175,6 +175,7 @@ func TestEndedSessionsStayEnded(t *testing.T) {
 				s.T.Fatalf("%d sessions have the same holders, expected at least 2", len(sessions))
 			}
 			acceptConnections := s.RefuseConnections(members...)
+			s.RecordExits(members...)
 			healAt := time.Now().Add(7 * time.Second)
 			for index, session := range sessions {
 				other := *session

@@ -14,6 +14,7 @@ import (
 	clientv3 "go.etcd.io/etcd/client/v3"
 	"go.uber.org/zap"
 
+	"github.com/caldera-inference/tandem/internal/operations/cluster"
 	"github.com/caldera-inference/tandem/internal/protocol/wire"
 	"github.com/caldera-inference/tandem/test/history"
 )
@@ -99,4 +100,15 @@ func (s *Scenario) RaiseNoSpaceAlarm() (disarm func()) {
 func (w *directoryWatcher) close() {
 	w.client.Close()
 	w.goroutine.Wait()
+}
+
+// RecordExits makes members count as ended although they run, as ten minutes of silence would.
+func (s *Scenario) RecordExits(members ...*cluster.Member) {
+	for _, member := range members {
+		key := keyPrefix + "/roster/node/" + member.Name
+		response, err := s.directory.client.Get(s.ctx, key)
+		s.Require(err)
+		_, err = s.directory.client.Put(s.ctx, key, strings.TrimSuffix(string(response.Kvs[0].Value), "}")+`,"exited":true}`)
+		s.Require(err)
+	}
 }
