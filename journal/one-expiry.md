@@ -22,6 +22,8 @@ Only gateways have the key file, and without a store only nodes have the session
 
 The table lists only tenants that have or had the option, and keeps one without a key until all its sessions must have expired. The sweep's summary has a copy for the tenants with objects, which survives the loss of etcd's data.
 
+A gateway writes its digest in the same transaction as the table. So a node knows whether a live gateway stands behind the table, and only then lets it shorten the timeout of a session's last turn. With a store, a node only evicts a session that has timed out, and a gateway deletes it.
+
 `--idle-timeout` is in each member's registration. Sessions follow the nodes' flag and conversations the gateways', as they did before. One maximum over all members would have overridden a flag that an operator had given only to the nodes.
 
 ### The last use of a lost residency

@@ -1,8 +1,8 @@
 package directory
 
 import (
+	"bytes"
 	"context"
-	"errors"
 	"strconv"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
@@ -19,7 +19,7 @@ const (
 type Retention struct {
 	// Table is empty until a gateway has written it.
 	Table []byte
-	// Digests has the values of PublishRetentionDigest.
+	// Digests has the values of PublishRetention.
 	Digests map[wire.MemberID][]byte
 }
 
@@ -31,21 +31,23 @@ func (c *Client) WatchRetention(ctx context.Context, onChange func(Retention)) {
 	}, onChange)
 }
 
-// PublishRetentionDigest stores digest for the gateway id until the client's registration ends.
-func (c *Client) PublishRetentionDigest(ctx context.Context, id wire.MemberID, digest []byte) error {
+// PublishRetention replaces Retention.Table by next, and stores digest for the gateway id until the client's registration
+// ends. It does neither if the table differs from previous, so a digest proves that the table includes its gateway's part.
+func (c *Client) PublishRetention(ctx context.Context, id wire.MemberID, digest, previous, next []byte) error {
+	const key = retentionPrefix + retentionTableName
 	leaseID := c.leaseID.Load()
 	if leaseID == 0 {
-		return errors.New("publish the retention digest: the member is not registered")
+		return nil // The caller repeats it until the watch shows its digest.
 	}
-	return c.commitOperations(ctx, newPut(retentionPrefix+strconv.FormatUint(uint64(id), 10), string(digest), leaseID))
-}
-
-// SwapRetentionTable replaces Retention.Table by next, unless it differs from previous.
-func (c *Client) SwapRetentionTable(ctx context.Context, previous, next []byte) error {
-	const key = retentionPrefix + retentionTableName
-	condition := requireAbsent(key)
+	write := &pb.TxnRequest{
+		Compare: []*pb.Compare{requireAbsent(key)},
+		Success: []*pb.RequestOp{newPut(retentionPrefix+strconv.FormatUint(uint64(id), 10), string(digest), leaseID)},
+	}
 	if len(previous) > 0 {
-		condition = requireValue(key, pb.Compare_EQUAL, string(previous))
+		write.Compare[0] = requireValue(key, pb.Compare_EQUAL, string(previous))
 	}
-	return c.commitOperations(ctx, newConditionalWrite(key, newPut(key, string(next), 0), condition))
+	if !bytes.Equal(next, previous) {
+		write.Success = append(write.Success, newPut(key, string(next), 0))
+	}
+	return c.commitOperations(ctx, &pb.RequestOp{Request: &pb.RequestOp_RequestTxn{RequestTxn: write}})
 }

@@ -32,7 +32,7 @@ type retentionWriter struct {
 	gateway *Gateway
 	client  *directory.Client
 	cell    wire.CellID
-	// table is the last result. It refills a directory that has lost its data.
+	// table is the last result. It refills a directory that has lost its data or was restored.
 	table             retention.Table
 	failureLogLimiter rate.Sometimes
 }
@@ -83,26 +83,20 @@ func (w *retentionWriter) mergeKeys(ctx context.Context, stored *directory.Reten
 	for id, other := range stored.Digests {
 		isUnanimous = isUnanimous && (id == g.config.Self.ID || bytes.Equal(other, digest))
 	}
-	known := maps.Clone(w.table)
-	maps.Copy(known, storedTable)
 	policy, _ := g.retention.GetPolicy(false)
-	w.table = known.MergeKeyFile(options, policy.Default, isUnanimous, time.Now())
+	w.table = w.table.MergeStored(storedTable).MergeKeyFile(options, policy.Default, isUnanimous, time.Now())
 	g.retention.SetTable(w.cell, w.table, options)
 
-	isDigestStored, isTableStored := bytes.Equal(stored.Digests[g.config.Self.ID], digest), maps.Equal(w.table, storedTable)
-	if keys == nil || isDigestStored && isTableStored {
+	if keys == nil || bytes.Equal(stored.Digests[g.config.Self.ID], digest) && maps.Equal(w.table, storedTable) {
 		return retentionRefreshInterval
 	}
 	ctx, cancel := context.WithTimeout(ctx, retentionWriteTimeout)
 	defer cancel()
-	if !isDigestStored {
-		_ = w.client.PublishRetentionDigest(ctx, g.config.Self.ID, digest) // It is repeated until the watch shows it.
-	}
-	if !isTableStored {
-		encoded, _ := json.Marshal(w.table) // Its fields cannot fail.
-		if err := w.client.SwapRetentionTable(ctx, stored.Table, encoded); err != nil {
-			w.failureLogLimiter.Do(func() { g.config.Logger.Warn("the nodes have not learned the tenants' idle timeouts", "error", err) })
-		}
+	encoded, _ := json.Marshal(w.table) // Its fields cannot fail.
+	if err := w.client.PublishRetention(ctx, g.config.Self.ID, digest, stored.Table, encoded); err != nil && len(w.table) > 0 {
+		w.failureLogLimiter.Do(func() {
+			g.config.Logger.Warn("the nodes may not know the tenants' current idle timeouts", "error", err)
+		})
 	}
 	return retentionRetryInterval
 }

@@ -56,10 +56,19 @@ func (p *procedure) needsRenewal(session *sessionstore.Session) bool {
 	return p.request.RenewsSession && p.environment.GetTime().Sub(session.UsedAt) > timeout/renewalDivisor
 }
 
+// renewForWaitingTurn keeps session from expiring while its turn waits for capacity, which refusal reports. It spares an
+// overloaded cluster that write during the first half of the timeout.
+func (p *procedure) renewForWaitingTurn(ctx context.Context, refusal *wire.Reply, session *sessionstore.Session) {
+	timeout, _ := p.environment.GetIdleTimeout(&session.Head)
+	if refusal.Code == wire.CodeNoCapacity && !refusal.IsPermanent && session.HasTimedOut(p.environment.GetTime(), timeout/2) {
+		p.changeSession(ctx, session, sessionstore.Store.RestartTimeout) // After a failure, the turn's next attempt repeats it.
+	}
+}
+
 // answerSweep starts the idle timeout of a session whose residency was lost, and reports whether that has cost a turn.
 func (p *procedure) answerSweep(ctx context.Context, session *sessionstore.Session) Result {
 	if session.Head.IsResidencyOpen() {
-		write := sessionstore.Store.CloseResidency
+		write := sessionstore.Store.RestartTimeout
 		if session.Head.IsRunning {
 			write = sessionstore.Store.MarkLost
 		}

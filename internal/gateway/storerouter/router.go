@@ -217,6 +217,7 @@ func (p *procedure) prepareTurn(ctx context.Context, reply *wire.Reply, session 
 	if restored.Code == wire.CodeNoEvents || isNotResident(restored) {
 		return newRetry()
 	}
+	p.renewForWaitingTurn(ctx, restored, session)
 	restored.Status.Model = session.Head.Model
 	return Result{Reply: restored}
 }

@@ -69,7 +69,7 @@ func Sweep(ctx context.Context, config Config, now time.Time, checksResidencies 
 	if err != nil {
 		return false, err
 	}
-	config.Retention.SetSweptOptions(previous.Options)
+	config.Retention.SetSweptOptions(previous.Options, previous.StartedAt)
 	s := &sweep{Config: config, now: now, previous: previous, checksResidencies: checksResidencies, next: &Summary{
 		StartedAt: now, ResetAt: previous.ResetAt, Tenants: map[string]int64{}, Options: map[string]time.Duration{}, LastUses: map[string]time.Time{},
 	}}

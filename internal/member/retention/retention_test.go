@@ -60,7 +60,7 @@ func TestTableFollowsKeyFiles(t *testing.T) {
 			tracker, node := NewTracker(defaultTimeout), NewNodeView(defaultTimeout)
 			tracker.SetMembers([]*wire.Member{newMember(wire.KindNode, defaultTimeout)})
 			tracker.SetTable(0, table, file)
-			node.SetOptions(table.GetOptions())
+			node.SetOptions(table.GetOptions(), true)
 			policy, _ := tracker.GetPolicy(false)
 			for name, option := range lastOptions {
 				expected := cmp.Or(option, defaultTimeout)
@@ -106,13 +106,30 @@ func TestLongestFlagApplies(t *testing.T) {
 	}
 }
 
-func TestNodeIgnoresTableAfterRollbackOfGateways(t *testing.T) {
+func TestOnlyCurrentTableShortensTimeoutOnNode(t *testing.T) {
 	node := NewNodeView(defaultTimeout)
-	node.SetOptions(map[string]time.Duration{"acme": time.Hour})
-	for protocol, expected := range map[uint16]time.Duration{5: day, 6: time.Hour} {
-		node.SetMembers([]*wire.Member{{Kind: wire.KindGateway, MaxProtocol: protocol}})
+	for isCurrent, expected := range map[bool]time.Duration{false: day, true: time.Hour} {
+		node.SetOptions(map[string]time.Duration{"acme": time.Hour}, isCurrent)
 		if actual := node.GetIdleTimeout("acme", day); actual != expected {
-			t.Errorf("with a gateway of protocol %d the timeout is %v, expected %v", protocol, actual, expected)
+			t.Errorf("with isCurrent %t the timeout is %v, expected %v", isCurrent, actual, expected)
+		}
+	}
+}
+
+func TestRestoredTableDoesNotShortenTimeoutOfAbsentTenant(t *testing.T) {
+	start := time.Unix(1e9, 0)
+	restored := Table{}.MergeKeyFile(map[string]time.Duration{"acme": time.Hour}, defaultTimeout, true, start)
+	latest := restored.MergeKeyFile(map[string]time.Duration{"acme": 90 * day}, defaultTimeout, true, start.Add(time.Minute))
+	if merged := latest.MergeStored(restored); !maps.Equal(merged, latest) {
+		t.Errorf("a running gateway has the table %v, expected %v", merged, latest)
+	}
+	// A new gateway has only the summary of a sweep, which counts if it is later than the table.
+	for sweptAt, expected := range map[time.Time]time.Duration{start.Add(time.Hour): 90 * day, start.Add(-time.Hour): time.Hour} {
+		tracker := NewTracker(defaultTimeout)
+		tracker.SetTable(0, restored, nil)
+		tracker.SetSweptOptions(latest.GetOptions(), sweptAt)
+		if policy, _ := tracker.GetPolicy(false); policy.GetIdleTimeout("acme", 0) != expected {
+			t.Errorf("after a sweep at %v the policy is %+v, expected the timeout %v", sweptAt, policy, expected)
 		}
 	}
 }

@@ -18,6 +18,8 @@ type Table map[string]Entry
 type Entry struct {
 	// Option is 0 once the option has been removed from the tenant's lines.
 	Option time.Duration `json:"idle_timeout_ns,omitempty"`
+	// ChangedAt is the Unix time in nanoseconds of the last change of Option. It rises even if the gateways' clocks differ.
+	ChangedAt int64 `json:"changed_at"`
 	// SeenDay is the last day since the Unix epoch on which a gateway had a key of the tenant.
 	SeenDay int64 `json:"seen_day"`
 }
@@ -35,11 +37,23 @@ func (t Table) MergeKeyFile(options map[string]time.Duration, defaultTimeout tim
 	}
 	for name, option := range options {
 		entry, isListed := t[name]
-		if isUnanimous || cmp.Or(option, defaultTimeout) > cmp.Or(entry.Option, defaultTimeout) {
-			entry.Option = option
+		if option != entry.Option && (isUnanimous || cmp.Or(option, defaultTimeout) > cmp.Or(entry.Option, defaultTimeout)) {
+			entry.Option, entry.ChangedAt = option, max(now.UnixNano(), entry.ChangedAt+1)
 		}
 		if isListed || entry.Option != 0 {
-			next[name] = Entry{Option: entry.Option, SeenDay: max(entry.SeenDay, today)}
+			entry.SeenDay = max(entry.SeenDay, today)
+			next[name] = entry
+		}
+	}
+	return next
+}
+
+// MergeStored returns the later entry of t and stored for each tenant. A directory that was restored has earlier ones.
+func (t Table) MergeStored(stored Table) Table {
+	next := maps.Collect(maps.All(t))
+	for name, entry := range stored {
+		if entry.ChangedAt >= t[name].ChangedAt {
+			next[name] = entry
 		}
 	}
 	return next

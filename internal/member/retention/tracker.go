@@ -2,7 +2,6 @@ package retention
 
 import (
 	"cmp"
-	"maps"
 	"sync"
 	"time"
 
@@ -19,6 +18,7 @@ type Tracker struct {
 	sessions, documents Policy
 	hasMembers          bool
 	keyFile, swept      map[string]time.Duration
+	sweptAt             time.Time
 	tables              map[wire.CellID]Table
 }
 
@@ -49,13 +49,12 @@ func (t *Tracker) SetTable(cell wire.CellID, table Table, keyFile map[string]tim
 	t.sessions.Options = nil
 }
 
-// SetSweptOptions retains the options that the last sweep has applied. They outlast the loss of the directories' data.
-func (t *Tracker) SetSweptOptions(options map[string]time.Duration) {
+// SetSweptOptions retains the options that the sweep has applied which started at sweptAt. They outlast the loss or the
+// restore of the directories' data.
+func (t *Tracker) SetSweptOptions(options map[string]time.Duration, sweptAt time.Time) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	if !maps.Equal(options, t.swept) {
-		t.swept, t.sessions.Options = options, nil
-	}
+	t.swept, t.sweptAt, t.sessions.Options = options, sweptAt, nil
 }
 
 // GetPolicy returns the policy for documents or for sessions. It must cause no deletion unless isComplete is set, which
@@ -81,14 +80,16 @@ func (t *Tracker) combineOptions() map[string]time.Duration {
 			t.keepLongerOption(options, name, table[name].Option)
 		}
 	}
+	changedAt := map[string]int64{}
 	for _, table := range t.tables {
 		for name, entry := range table {
 			t.keepLongerOption(options, name, entry.Option)
+			changedAt[name] = max(changedAt[name], entry.ChangedAt)
 		}
 	}
 	for name, option := range t.swept {
-		if _, isKnown := options[name]; !isKnown {
-			options[name] = option
+		if _, hasKey := t.keyFile[name]; !hasKey && changedAt[name] < t.sweptAt.UnixNano() {
+			t.keepLongerOption(options, name, option)
 		}
 	}
 	return options

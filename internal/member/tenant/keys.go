@@ -50,6 +50,15 @@ type Keys struct {
 	listedKeys []listedKey
 	// hasKeyLine reports that some line starts with a valid key and tenant name.
 	hasKeyLine bool
+	// invalidLineCount counts the invalid lines. optionErrors has the tenant's name and the key of those whose only fault
+	// is an option.
+	invalidLineCount int
+	optionErrors     []optionError
+}
+
+type optionError struct {
+	name   string
+	digest digest
 }
 
 type listedKey struct {
@@ -72,8 +81,9 @@ func ParseKeys(content []byte) (keys *Keys, firstError error) {
 	text, _, _ := transform.String(unicode.BOMOverride(unicode.UTF8.NewDecoder()), string(content))
 	text = strings.NewReplacer("\ufeff", "", "\r\n", "\n", "\r", "\n").Replace(text)
 	for index, line := range strings.Split(text, "\n") {
-		if err := keys.parseLine(line); err != nil && firstError == nil {
-			firstError = fmt.Errorf("line %d: %w", index+1, err)
+		if err := keys.parseLine(line); err != nil {
+			keys.invalidLineCount++
+			firstError = cmp.Or(firstError, fmt.Errorf("line %d: %w", index+1, err))
 		}
 	}
 	return keys, firstError
@@ -104,10 +114,16 @@ func (k *Keys) addKey(keyDigest digest, tenant *Tenant, isUnchecked bool) {
 	k.isUnchecked[keyDigest] = isUnchecked
 }
 
-// inheritQuotas fills each omitted quota, and an omitted protection or tier, from previous.
+// inheritQuotas fills each omitted quota, and an omitted protection or tier, from previous. It skips the tenants to
+// which no invalid line can belong.
 func (k *Keys) inheritQuotas(previous *Keys) {
+	hasInvalidLine := map[string]bool{}
+	for _, line := range k.optionErrors {
+		hasInvalidLine[line.name], hasInvalidLine[cmp.Or(previous.tenants[line.digest], &Tenant{}).Name] = true, true
+	}
+	hasUnknownLine := k.invalidLineCount > len(k.optionErrors)
 	for name, tenant := range k.tenantsByName {
-		if earlier := previous.tenantsByName[name]; earlier != nil {
+		if earlier := previous.tenantsByName[name]; earlier != nil && (hasInvalidLine[name] || hasUnknownLine) {
 			tenant.Quota.Streams = cmp.Or(tenant.Quota.Streams, earlier.Quota.Streams)
 			tenant.Quota.ContextBytes = cmp.Or(tenant.Quota.ContextBytes, earlier.Quota.ContextBytes)
 			tenant.StoredBytes = cmp.Or(tenant.StoredBytes, earlier.StoredBytes)
@@ -189,6 +205,7 @@ func (k *Keys) parseLine(line string) error {
 	parsed := *tenant
 	for index, field := range fields[2:] {
 		if err := parseOption(field, &parsed); err != nil {
+			k.optionErrors = append(k.optionErrors, optionError{name, keyDigest})
 			return fmt.Errorf("field %d: %w", index+3, err)
 		}
 	}

@@ -132,6 +132,17 @@ func TestKeyFileReload(t *testing.T) {
 	}
 }
 
+func TestInvalidOptionKeepsOnlyItsTenantsSettings(t *testing.T) {
+	const acmeLine, betaLine = "first-7f3a9c1e5b82d4 acme", "\nsecond-7f3a9c1e5b82d4 beta"
+	previous, _ := ParseKeys([]byte(acmeLine + " idle-timeout=1h" + betaLine + " idle-timeout=2h"))
+	keys, _ := ParseKeys([]byte(acmeLine + betaLine + " stream=5"))
+	keys.inheritKeys(previous)
+	keys.inheritQuotas(previous)
+	if actual := fmt.Sprint(keys.GetIdleTimeouts()); actual != "map[acme:0s beta:2h0m0s]" {
+		t.Errorf("the timeouts are %s, expected none for acme and 2h for beta", actual)
+	}
+}
+
 func TestKeyOnInvalidLineStaysValid(t *testing.T) {
 	const key, otherLine = "secret-7f3a9c1e5b82d4", "other-7f3a9c1e5b82d4 other\n"
 	for content, isValid := range map[string]bool{

@@ -44,8 +44,8 @@ func (o *owner) reconcileLifetime() clock.Monotonic {
 	if o.writer.IsEnabled() && s.log.HasStoredTurn() {
 		isNecessary := o.needsEviction()
 		o.isEvictionHeld = !s.node.Storage.MayEvict(isNecessary)
-		if residentTimeout := o.getResidentTimeout(isNecessary); residentTimeout < timeout && !o.isEvictionHeld {
-			timeout, action = residentTimeout, wire.StoreEvict
+		if !o.isEvictionHeld { // Only a gateway has the key file, so it decides whether the stored session has expired.
+			timeout, action = min(o.getResidentTimeout(isNecessary), timeout), wire.StoreEvict
 		}
 	}
 	if expiresAt := s.usedAt.Add(timeout); now < expiresAt {
@@ -58,6 +58,13 @@ func (o *owner) reconcileLifetime() clock.Monotonic {
 		o.endResidency(action)
 	}
 	return s.getRetryTime()
+}
+
+// noteWaitingTurn restarts the idle timeout for a turn that was refused with a retryable error.
+func (o *owner) noteWaitingTurn() {
+	if s := o.session; s.log.HasStoredTurn() {
+		s.usedAt = s.node.Now.Monotonic
+	}
 }
 
 // needsEviction reports whether the node lacks the memory for the session, or a drain of the last nodes would wait for a move in vain.

@@ -34,6 +34,7 @@ func (o *owner) serveNewTurn(c *call.Call) {
 		return
 	}
 	if isRefused := o.refuseDuringOutage(c); isRefused {
+		o.noteWaitingTurn()
 		return
 	}
 	if !c.IsRenderedFor(&s.log) {
@@ -110,6 +111,7 @@ func (o *owner) refuseCall(c *call.Call, fullMember wire.MemberID, resource wire
 	if !c.Request.IsCellFull {
 		o.mover.NoteRefusal(fullMember)
 	}
+	o.noteWaitingTurn()
 	o.queueReply(c, c.RecordRefusal(resource))
 }
 

@@ -52,9 +52,11 @@ func (s Store) MarkLost(ctx context.Context, session *Session, now time.Time) er
 	return s.extendSession(ctx, session, object)
 }
 
-// CloseResidency starts the idle timeout of an idle session whose residency was lost. It needs no Log.
-func (s Store) CloseResidency(ctx context.Context, session *Session, now time.Time) error {
-	return s.extendSession(ctx, session, session.newNextObject(now))
+// RestartTimeout is Renew for a session without its Log. It also closes a residency that was lost.
+func (s Store) RestartTimeout(ctx context.Context, session *Session, now time.Time) error {
+	object := session.newNextObject(now)
+	object.IdleFor = 0
+	return s.extendSession(ctx, session, object)
 }
 
 // Renew restarts the idle timeout.

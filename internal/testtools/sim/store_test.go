@@ -323,18 +323,49 @@ func TestDrainOfAllNodesEvictsIdleSessions(t *testing.T) {
 	})
 }
 
-func TestTenantsIdleTimeoutDeletesResidentSession(t *testing.T) {
+// The node's view of the timeout may be outdated, so it must leave the deletion to a gateway.
+func TestTenantsIdleTimeoutEvictsResidentSession(t *testing.T) {
 	runStoreScript(t, nil, func(w *world) {
 		request := newStoredCreate(storedKey, 1)
 		request.IdleTimeout = 3 * time.Second
 		w.requestOutcome(request, wire.CodeOK, 2)
 		for _, expected := range []bool{true, false} {
 			w.runFor(2 * time.Second)
-			if isResident, isStored := w.directory.records[storedKey].Owner != 0, w.loadStoredSession(storedKey).Exists(); isResident != expected || isStored != expected {
-				w.failCheck("wrong expiry", "resident: %t, stored: %t, expected %t", isResident, isStored, expected)
+			if isResident, isStored := w.directory.records[storedKey].Owner != 0, w.loadStoredSession(storedKey).Exists(); isResident != expected || !isStored {
+				w.failCheck("wrong expiry", "resident: %t, stored: %t, expected %t and true", isResident, isStored, expected)
 			}
 		}
+		w.requestOutcome(wire.Request{Operation: wire.OperationRead, Key: storedKey, IdleTimeout: time.Hour}, wire.CodeOK, 2)
+		w.startStoreCall(w.gateways[0], wire.Request{Operation: wire.OperationStatus, Key: storedKey, IsSweep: true, IdleTimeout: request.IdleTimeout}, nil)
+		if w.runFor(time.Second); w.loadStoredSession(storedKey).Exists() {
+			w.failCheck("wrong expiry", "the session outlasts a sweep after its idle timeout")
+		}
 	})
+}
+
+func TestWaitingTurnKeepsItsSession(t *testing.T) {
+	for _, residentTimeout := range []time.Duration{time.Hour, time.Second} {
+		runStoreScript(t, func(w *world) {
+			w.config.IdleTimeout, w.config.ResidentTimeout, w.config.MaxStreams, w.config.TokenRate = 10*time.Second, residentTimeout, 2, 20
+			w.nodeCount, w.rackCount = 2, 2 // No other node can have a free slot.
+		}, func(w *world) {
+			const otherCount = 24
+			for index := range otherCount {
+				w.requestOutcome(newStoredCreate(fmt.Sprint("0/other-", index), 1), wire.CodeOK, 2)
+			}
+			w.requestOutcome(newStoredCreate(storedKey, 1), wire.CodeOK, 2)
+			for index := range otherCount {
+				w.startStoreCall(w.gateways[0], wire.Request{Operation: wire.OperationTurn, Key: fmt.Sprint("0/other-", index), After: 2, Input: make([]byte, 4), MaxTokens: 1000}, nil)
+			}
+			w.runFor(3 * time.Second)
+			for range 4 {
+				c := w.startStoreCall(w.gateways[0], wire.Request{Operation: wire.OperationTurn, Key: storedKey, After: 2, Input: make([]byte, 4), MaxTokens: 1}, nil)
+				if w.runFor(3 * time.Second); c.code != wire.CodeNoCapacity {
+					w.failCheck("wrong outcome", "the turn ends with %q, expected %q", c.code, wire.CodeNoCapacity)
+				}
+			}
+		})
+	}
 }
 
 func TestIdleSessionsLeaveBeforeLogsFillTheMemory(t *testing.T) {
