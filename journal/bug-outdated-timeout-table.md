@@ -8,6 +8,8 @@
 
 **Fix.** A node no longer deletes a stored session at its timeout. It evicts it, and a gateway, which has the key file, decides. Without a store, the table shortens a timeout only while a gateway's digest vouches for it. Each entry has the time of its change, so a restored one replaces neither a gateway's later one nor that of a later sweep.
 
+A second check found that nodes applied a turn's short option if the table did not list its tenant, as after a canary gateway's reverted change. Such a tenant now has at least the default, as on the gateways.
+
 **Cost.** The text of a session that expires on its nodes stays until the next sweep. It is 404 at once.
 
-**Tests.** `TestTenantsIdleTimeoutEvictsResidentSession`, `TestOnlyCurrentTableShortensTimeoutOnNode` and `TestRestoredTableDoesNotShortenTimeoutOfAbsentTenant`.
+**Tests.** `TestTenantsIdleTimeoutEvictsResidentSession`, `TestOnlyCurrentTableShortensTimeoutOnNode`, `TestNodeIgnoresShortOptionThatTheTableNeverAccepted` and `TestRestoredTableDoesNotShortenTimeoutOfAbsentTenant`.

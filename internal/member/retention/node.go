@@ -39,13 +39,13 @@ func (v *NodeView) SetOptions(options map[string]time.Duration, isCurrent bool) 
 }
 
 // GetIdleTimeout returns the timeout of a session of the tenant. turnOption is the tenant's option when the session's last
-// turn started. Only a current Table can shorten it.
+// turn started. It applies until there is a Table. Only an entry of a current Table can shorten it.
 func (v *NodeView) GetIdleTimeout(tenantName string, turnOption time.Duration) time.Duration {
 	turnTimeout := cmp.Or(turnOption, v.policy.Default)
-	if _, isListed := v.policy.Options[tenantName]; !isListed {
+	if v.policy.Options == nil { // No gateway of this release has run with keys.
 		return turnTimeout
 	}
-	timeout := v.policy.GetIdleTimeout(tenantName, 0)
+	timeout := v.policy.GetIdleTimeout(tenantName, turnTimeout)
 	if v.isTableCurrent {
 		return timeout
 	}

@@ -116,6 +116,14 @@ func TestOnlyCurrentTableShortensTimeoutOnNode(t *testing.T) {
 	}
 }
 
+func TestNodeIgnoresShortOptionThatTheTableNeverAccepted(t *testing.T) {
+	node := NewNodeView(defaultTimeout)
+	node.SetOptions(Table{}.GetOptions(), true)
+	if actual := node.GetIdleTimeout("acme", time.Second); actual != defaultTimeout {
+		t.Errorf("the timeout is %v, expected the default %v", actual, defaultTimeout)
+	}
+}
+
 func TestRestoredTableDoesNotShortenTimeoutOfAbsentTenant(t *testing.T) {
 	start := time.Unix(1e9, 0)
 	restored := Table{}.MergeKeyFile(map[string]time.Duration{"acme": time.Hour}, defaultTimeout, true, start)
