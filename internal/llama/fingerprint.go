@@ -15,7 +15,7 @@ import (
 
 // outputVersion must be raised by any change to this package or those below it that
 // can change a block, a token or a token's text.
-const outputVersion = 2
+const outputVersion = 3
 
 // computeFingerprint hashes everything that determines blocks and tokens. The GGUF
 // file has the weights, the vocabulary and the template.

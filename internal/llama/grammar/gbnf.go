@@ -17,6 +17,11 @@ const (
 	repeatBlockSize = 128
 	// maxExactCount is the largest number of optional repetitions that FormatGBNF limits.
 	maxExactCount = 1 << 16
+	// Results of LazySubset are exact within maxExactDistance bytes of the start, the nearest first,
+	// until the text names maxExactStateCount of them. The caller checks each token, and
+	// exports the rest again if one is invalid.
+	maxExactDistance   = 256
+	maxExactStateCount = 1024
 )
 
 var errGBNFTooLarge = errors.New("the grammar is too large for the server")
@@ -35,22 +40,29 @@ type spanKey struct {
 // gbnfWriter writes one rule for each expression that is neither a sequence nor a class of characters.
 type gbnfWriter struct {
 	*Grammar
-	text    []byte
-	pending []Expression
-	isNamed map[Expression]bool
-	spans   map[spanKey][]span
+	text []byte
+	// distances holds for each named expression the fewest bytes that can precede it, up to maxExactDistance.
+	distances map[Expression]int
+	// pending holds the named expressions of each distance, and distance is that of the rule being written.
+	pending  [maxExactDistance + 1][]Expression
+	distance int
+	spans    map[spanKey][]span
 
-	expansionCount int
+	expansionCount, stateCount int
 }
 
 // FormatGBNF returns expression in the grammar notation of llama.cpp, which matches code points instead of
 // bytes. expression must not start inside a character. The result matches at least its strings of valid UTF-8.
 func (g *Grammar) FormatGBNF(expression Expression) (string, error) {
-	w := &gbnfWriter{Grammar: g, text: []byte("root ::="), isNamed: map[Expression]bool{}, spans: map[spanKey][]span{}}
-	w.writeSequence(expression)
-	for index := 0; index < len(w.pending) && w.hasSpace(); index++ {
-		w.text = fmt.Appendf(w.text, "\nr%d ::=", w.pending[index])
-		w.writeRule(w.pending[index])
+	w := &gbnfWriter{Grammar: g, text: []byte("root ::="), distances: map[Expression]int{}, spans: map[spanKey][]span{}}
+	w.writeSequence(expression, 0)
+	for w.distance = range w.pending {
+		for index := 0; index < len(w.pending[w.distance]) && w.hasSpace(); index++ {
+			if rule := w.pending[w.distance][index]; w.distances[rule] == w.distance {
+				w.text = fmt.Appendf(w.text, "\nr%d ::=", rule)
+				w.writeRule(rule)
+			}
+		}
 	}
 	if g.GetError() == nil && !w.hasSpace() {
 		return "", errGBNFTooLarge
@@ -68,10 +80,12 @@ func (w *gbnfWriter) isLeadingByte(expression Expression) bool {
 	return current.kind == kindByteRange && current.low >= 0xc2 && current.high <= 0xf4
 }
 
-func (w *gbnfWriter) writeSequence(expression Expression) {
+// writeSequence writes expression, which follows at least offset bytes of its rule.
+func (w *gbnfWriter) writeSequence(expression Expression, offset int) {
 	for w.nodes[expression].kind == kindPair && !w.isLeadingByte(w.nodes[expression].first) && w.hasSpace() {
 		current := w.nodes[expression]
-		w.writeSequence(current.first)
+		w.writeSequence(current.first, offset)
+		offset += int(w.nodes[current.first].minSize)
 		expression = current.second
 	}
 	switch {
@@ -80,12 +94,28 @@ func (w *gbnfWriter) writeSequence(expression Expression) {
 	case expression == Nothing || w.nodes[expression].kind == kindByteRange:
 		w.writeBytes(w.nodes[expression].firstBytes)
 	default:
-		if !w.isNamed[expression] {
-			w.isNamed[expression] = true
-			w.pending = append(w.pending, expression)
-		}
+		w.queueRule(expression, min(w.distance+offset, maxExactDistance))
 		w.text = strconv.AppendUint(append(w.text, " r"...), uint64(expression), 10)
 	}
+}
+
+func (w *gbnfWriter) queueRule(expression Expression, distance int) {
+	if previous, isNamed := w.distances[expression]; !isNamed || distance < previous {
+		w.distances[expression] = distance
+		w.pending[distance] = append(w.pending[distance], expression)
+	}
+}
+
+// expandLazy returns the expansion of expression, or its superset.
+func (w *gbnfWriter) expandLazy(expression Expression) Expression {
+	current := w.nodes[expression]
+	if current.first == Nothing {
+		w.expansionCount++
+	} else if w.distance == maxExactDistance || w.stateCount > maxExactStateCount {
+		return current.first
+	}
+	w.stateCount += current.high
+	return current.expand()
 }
 
 // writeBytes writes the class for a set of single bytes. Only arbitrary text has 0xff, and then all characters.
@@ -130,10 +160,9 @@ func (w *gbnfWriter) writeClass(ranges ...span) {
 func (w *gbnfWriter) writeRule(expression Expression) {
 	switch current := w.nodes[expression]; current.kind {
 	case kindLazy:
-		w.expansionCount++
-		w.writeSequence(w.removeEmpty(current.expand()))
+		w.writeSequence(w.removeEmpty(w.expandLazy(expression)), 0)
 	case kindRepeat:
-		w.writeSequence(w.unrollRepeat(expression))
+		w.writeSequence(w.unrollRepeat(expression), 0)
 	case kindPair:
 		w.writeOptions([]Expression{expression})
 	default:
@@ -167,13 +196,13 @@ func (w *gbnfWriter) writeOptions(alternatives []Expression) {
 			}
 		default:
 			startOption()
-			w.writeSequence(alternative)
+			w.writeSequence(alternative, 0)
 		}
 	}
 	for _, rest := range rests {
 		startOption()
 		w.writeClass(classes[rest]...)
-		w.writeSequence(rest)
+		w.writeSequence(rest, 1)
 	}
 	if singleBytes != (byteSet{}) || isFirst {
 		startOption()

@@ -49,6 +49,8 @@ type key struct {
 type node struct {
 	key
 	matchesEmpty bool
+	// minSize is at most the size of the shortest match, and at most maxExactDistance.
+	minSize int16
 	// firstBytes has at least the bytes that a match can start with.
 	firstBytes   byteSet
 	alternatives []Expression
@@ -86,6 +88,7 @@ func (g *Grammar) internNode(value node) Expression {
 	}
 	expression, exists := g.expressions[value.key]
 	if !exists {
+		value.minSize = int16(min(g.computeMinSize(value), maxExactDistance))
 		value.alternatives = slices.Clone(value.alternatives) // without the capacity of their duplicates
 		g.budget.memorySize += nodeSize + alternativeSize*len(value.alternatives)
 		expression = Expression(len(g.nodes))
@@ -93,6 +96,23 @@ func (g *Grammar) internNode(value node) Expression {
 		g.expressions[value.key] = expression
 	}
 	return expression
+}
+
+func (g *Grammar) computeMinSize(value node) int {
+	switch value.kind {
+	case kindPair:
+		return int(g.nodes[value.first].minSize + g.nodes[value.second].minSize)
+	case kindRepeat:
+		return int(g.nodes[value.first].minSize) * value.low
+	case kindChoice:
+		size := maxExactDistance
+		for _, alternative := range value.alternatives {
+			size = min(size, int(g.nodes[alternative].minSize))
+		}
+		return size
+	default:
+		return 1
+	}
 }
 
 // ByteRange matches one byte from low to high inclusive.
@@ -197,7 +217,14 @@ func (g *Grammar) Repeat(item Expression, minCount, maxCount int) Expression {
 // Lazy matches the non-empty strings of expand's result. expand runs once, when a
 // match first reaches it, so it can describe recursive and infinite expressions.
 func (g *Grammar) Lazy(expand func() Expression) Expression {
+	return g.LazySubset(Nothing, 0, expand)
+}
+
+// LazySubset is Lazy for one of more states than FormatGBNF can list. That writes superset
+// instead, unless the state is near the start of its expression or superset is Nothing.
+// The result of expand has at most successorCount further states.
+func (g *Grammar) LazySubset(superset Expression, successorCount int, expand func() Expression) Expression {
 	g.budget.memorySize += nodeSize
-	g.nodes = append(g.nodes, node{key: key{kind: kindLazy}, firstBytes: newByteSet(0, 0xff), expand: sync.OnceValue(expand)})
+	g.nodes = append(g.nodes, node{key: key{kind: kindLazy, first: superset, high: successorCount}, minSize: 1, firstBytes: newByteSet(0, 0xff), expand: sync.OnceValue(expand)})
 	return Expression(len(g.nodes) - 1)
 }

@@ -120,7 +120,11 @@ func (c *Constraint) AddText(text string) {
 }
 
 func compileAnswer(rules *grammar.Grammar, format Format) (grammar.Expression, error) {
-	afterCallStart, err := compileCalls(rules, format)
+	if format.IsFreeText() && format.Parameters.ToolChoice != engine.ToolChoiceRequired {
+		return rules.Repeat(rules.ByteRange(0, 0xff), 0, grammar.Unbounded), nil
+	}
+	schemas := schema.NewCompiler(rules)
+	afterCallStart, err := compileCalls(rules, schemas, format)
 	if err != nil {
 		return grammar.Nothing, err
 	}
@@ -132,20 +136,18 @@ func compileAnswer(rules *grammar.Grammar, format Format) (grammar.Expression, e
 		}
 		return calls, nil
 	case len(format.Parameters.Schema) > 0:
-		document, err := schema.Compile(rules, format.Parameters.Schema, schema.Options{IsStrict: true})
+		document, err := schemas.Compile(format.Parameters.Schema, schema.Options{IsStrict: true})
 		if err != nil {
 			return grammar.Nothing, fmt.Errorf("response schema: %w", err)
 		}
 		return rules.Choice(document, calls), nil
-	case format.allowsCalls():
-		return rules.TextUntil(vocabulary.CallStart, afterCallStart, true), nil
 	default:
-		return rules.Repeat(rules.ByteRange(0, 0xff), 0, grammar.Unbounded), nil
+		return rules.TextUntil(vocabulary.CallStart, afterCallStart, true), nil
 	}
 }
 
 // compileCalls matches the tool calls of a turn, without the first vocabulary.CallStart.
-func compileCalls(rules *grammar.Grammar, format Format) (grammar.Expression, error) {
+func compileCalls(rules *grammar.Grammar, schemas schema.Compiler, format Format) (grammar.Expression, error) {
 	if !format.allowsCalls() {
 		return grammar.Nothing, nil
 	}
@@ -161,7 +163,7 @@ func compileCalls(rules *grammar.Grammar, format Format) (grammar.Expression, er
 		if len(tool.Parameters) == 0 {
 			tool.Parameters = json.RawMessage(`{"properties":{}}`)
 		}
-		arguments, err := schema.Compile(rules, tool.Parameters, schema.Options{IsStrict: tool.Strict, RequiresObject: true})
+		arguments, err := schemas.Compile(tool.Parameters, schema.Options{IsStrict: tool.Strict, RequiresObject: true})
 		if err != nil {
 			return grammar.Nothing, fmt.Errorf("parameters of the tool %q: %w", tool.Name, err)
 		}

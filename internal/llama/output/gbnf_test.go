@@ -3,6 +3,7 @@ package output
 import (
 	"encoding/json"
 	"errors"
+	"fmt"
 	"math/rand/v2"
 	"slices"
 	"strconv"
@@ -78,6 +79,8 @@ func TestGBNFMatchesWhatTheConstraintDoes(t *testing.T) {
 		`{"type":"string","pattern":"^a+$","minLength":140,"maxLength":400}`, `{"type":"array","items":{"const":1},"minItems":130,"maxItems":131}`,
 		`{"type":"number","minimum":-12.5,"maximum":98765.4321}`, `{"type":"integer","minimum":100,"multipleOf":7}`,
 		`{"type":"object","properties":{"a":{"$ref":"#"},"b":{"type":"boolean"}},"additionalProperties":false}`,
+		`{"properties":{"a":{"const":1},"ab":{"const":2},"b":{"const":3}},"required":["b"],"additionalProperties":{"type":"null"}}`,
+		`{"type":"string","pattern":"^(ab?|c)+$","minLength":3,"maxLength":40}`,
 	} {
 		formats = append(formats, Format{Parameters: engine.Parameters{Schema: json.RawMessage(schema)}})
 	}
@@ -116,6 +119,40 @@ func TestGBNFMatchesWhatTheConstraintDoes(t *testing.T) {
 		}
 		if err != nil {
 			t.Fatalf("schema %s: %v", format.Parameters.Schema, err)
+		}
+	}
+}
+
+// The server gets a superset of a grammar with too many states, and a new one after each token that it must not draw.
+func TestGBNFOfManyStatesIsExactForTheNextToken(t *testing.T) {
+	var properties, members []string
+	for index := range 300 {
+		properties = append(properties, fmt.Sprintf(`"p%d":{"type":"null"}`, index))
+		members = append(members, fmt.Sprintf(`"p%d":null`, 299-index))
+	}
+	for _, test := range []struct{ schema, prefix, invalid, valid string }{
+		{`{"properties":{` + strings.Join(properties, ",") + `},"required":["p0"]}`, "{" + members[0], "}", "," + strings.Join(members[270:], ",") + "}"},
+		{`{"properties":{` + strings.Join(properties, ",") + `}}`, `{"p1":nul`, `l,"p1"`, `l,"p10":null,"p0":null}`},
+		{`{"type":"string","pattern":"@","maxLength":50000}`, `"a`, `bc"`, strings.Repeat("b", 2000) + `@c"`},
+		{`{"type":"string","format":"email"}`, `"a`, `b..`, `b.c@example.org"`},
+	} {
+		constraint, err := NewConstraint(t.Context(), Format{Parameters: engine.Parameters{Schema: json.RawMessage(test.schema)}})
+		if err != nil {
+			t.Fatal(err)
+		}
+		constraint.AddText(test.prefix)
+		text, err := constraint.FormatGBNF(t.Context())
+		if err != nil || len(text) > 200_000 {
+			t.Fatalf("%.60s: the grammar has %d bytes with the error %v", test.schema, len(text), err)
+		}
+		for rest, expected := range map[string]bool{test.invalid: false, test.valid: true} {
+			matcher := newGBNFMatcher(text)
+			for _, character := range rest {
+				matcher = matcher.consumeCharacter(character)
+			}
+			if (len(matcher.stacks) > 0) != expected || matcher.stacks[""] != expected || constraint.AllowsText(rest) != expected {
+				t.Errorf("%.60s: %.60s leaves %d stacks, expected acceptance to be %t", test.schema, rest, len(matcher.stacks), expected)
+			}
 		}
 	}
 }

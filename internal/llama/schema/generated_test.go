@@ -4,6 +4,7 @@ import (
 	"encoding/json"
 	"flag"
 	"fmt"
+	"maps"
 	"math/rand/v2"
 	"strings"
 	"testing"
@@ -15,7 +16,11 @@ import (
 var schemaCount = flag.Int("schemas", 600, "number of schemas that TestGeneratedSchemas generates")
 
 // schemaGenerator draws from few names and values, so that keywords interact.
-type schemaGenerator struct{ *rand.Rand }
+type schemaGenerator struct {
+	*rand.Rand
+	// isExplicit gives each schema a "type" and "additionalProperties", whose defaults a grammar narrows.
+	isExplicit bool
+}
 
 func (g schemaGenerator) drawWord(words string) string {
 	list := strings.Fields(words)
@@ -53,7 +58,22 @@ func (g schemaGenerator) drawSchema(depth int, references string) any {
 		}
 		schema[keyword] = g.drawKeywordValue(keyword, depth-1, references)
 	}
+	if g.isExplicit {
+		defaults := map[string]any{"type": g.drawJSON(`["object","array","string","number","boolean","null"]`), "additionalProperties": true}
+		maps.Copy(defaults, schema)
+		return defaults
+	}
 	return schema
+}
+
+// drawRoot returns an encoded schema with definitions.
+func (g schemaGenerator) drawRoot(depth int) (source string, isObject bool) {
+	root, isObject := g.drawSchema(depth, "#/$defs/first #/$defs/second").(map[string]any)
+	if !isObject {
+		return "", false
+	}
+	root["$defs"] = map[string]any{"any": true, "first": g.drawSchema(1, "#/$defs/any"), "second": g.drawSchema(2, "#/$defs/first")}
+	return encodeValue(root), true
 }
 
 func (g schemaGenerator) drawKeywordValue(keyword string, depth int, references string) any {
@@ -102,16 +122,12 @@ func TestGeneratedSchemas(t *testing.T) {
 	longtest.SkipUnlessEnabled(t)
 	acceptedCount := 0
 	for seed := range *schemaCount {
-		generator := schemaGenerator{rand.New(rand.NewPCG(uint64(seed), 0))}
-		root, isObject := generator.drawSchema(1+seed%3, "#/$defs/first #/$defs/second").(map[string]any)
+		source, isObject := schemaGenerator{Rand: rand.New(rand.NewPCG(uint64(seed), 0))}.drawRoot(1 + seed%3)
 		if !isObject {
 			continue
 		}
-		root["$defs"] = map[string]any{
-			"any": true, "first": generator.drawSchema(1, "#/$defs/any"), "second": generator.drawSchema(2, "#/$defs/first"),
-		}
-		source, rules := encodeValue(root), grammar.New()
-		start, err := Compile(rules, []byte(source), Options{IsStrict: true})
+		rules := grammar.New()
+		start, err := NewCompiler(rules).Compile([]byte(source), Options{IsStrict: true})
 		if err != nil {
 			continue
 		}

@@ -10,7 +10,7 @@ var enforcedKeywords = []string{
 	"$ref", "allOf", "anyOf", "oneOf", "const", "enum", "type",
 	"properties", "required", "additionalProperties", "propertyNames",
 	"items", "prefixItems", "minItems", "maxItems", "minLength", "maxLength", "pattern", "format",
-	"minimum", "maximum", "exclusiveMinimum", "exclusiveMaximum", "multipleOf",
+	"minimum", "maximum", "exclusiveMinimum", "exclusiveMaximum", "multipleOf", excludedNames,
 }
 
 // unenforceableKeywords holds the type that each restricts, or "" for all types.
@@ -75,7 +75,8 @@ func (c *compiler) replaceUnevaluated(constraints, source object, keyword, repla
 		return constraints
 	}
 	merged := c.inlineSchemas(constraints)
-	if merged.Has(replacement) {
+	// These keywords evaluate further properties or items, and are themselves unenforceable.
+	if merged.Has(replacement) || merged.Has("if") || merged.Has(map[string]string{"items": "contains", "additionalProperties": "dependentSchemas"}[replacement]) {
 		return constraints
 	}
 	if merged.Has("anyOf") || merged.Has("oneOf") {

@@ -21,7 +21,7 @@ func (c *compiler) mergeSchemas(first object, other any) object {
 	for _, keyword := range second.Keys {
 		value := second.Values[keyword]
 		switch {
-		case keyword == "required" || keyword == "allOf":
+		case keyword == "required" || keyword == "allOf" || keyword == excludedNames:
 			result.Set(keyword, slices.Concat(getKeyword[[]any](c, result, keyword), getKeyword[[]any](c, second, keyword)))
 		case !first.Has(keyword) || reflect.DeepEqual(first.Values[keyword], value):
 			result.Set(keyword, value)

@@ -10,168 +10,163 @@ import (
 	"github.com/caldera-inference/tandem/internal/llama/grammar"
 )
 
-// parseNumber returns the value of a valid JSON number, rounded to what clients can
-// represent. A long exponent therefore costs nothing.
+const (
+	// maxDecade limits the exponent of a number in scientific notation, to about the range of a float64.
+	maxDecade = 308
+	// minMantissaDecade and maxMantissaDecade limit a mantissa to the range from 0.01 to below 10,000.
+	minMantissaDecade, maxMantissaDecade = -2, 3
+)
+
+// These limit the magnitude of a number other than 0.
+var smallestFloat, largestFloat = convertFloat(math.Pow10(-maxDecade)), convertFloat(math.MaxFloat64)
+
+// parseNumber returns the value of a valid JSON number. Unless it is an integer that a grammar can
+// write, it is rounded to what clients can represent. A long exponent therefore costs nothing.
 func parseNumber(number json.Number) *big.Rat {
-	integer, err := number.Int64()
-	if err == nil {
-		return big.NewRat(integer, 1)
+	text := number.String()
+	if isDecimal(number) || len(text) > len("-")+maxIntegerDigits {
+		// On overflow the value is infinite.
+		value, _ := number.Float64()
+		return convertFloat(value)
 	}
-	// On overflow the value is infinite.
-	value, _ := number.Float64()
+	result, _ := new(big.Rat).SetString(text)
+	return result
+}
+
+// convertFloat returns the shortest decimal that rounds to value.
+func convertFloat(value float64) *big.Rat {
 	result, _ := new(big.Rat).SetString(strconv.FormatFloat(min(max(value, -math.MaxFloat64), math.MaxFloat64), 'g', -1, 64))
 	return result
 }
 
-func getPowerOfTen(exponent int) *big.Int {
-	return new(big.Int).Exp(big.NewInt(10), big.NewInt(int64(exponent)), nil)
-}
-
-// getUnits returns a keyword's value in units of the last fraction digit, or nil.
-func getUnits(schema object, keyword string) *big.Rat {
-	number, isNumber := schema.Values[keyword].(json.Number)
-	if !isNumber {
-		return nil
+// shiftDecimal returns value times 10^exponent.
+func shiftDecimal(value *big.Rat, exponent int) *big.Rat {
+	if exponent < 0 {
+		return new(big.Rat).Quo(value, new(big.Rat).SetInt(getPowerOfTen(-exponent)))
 	}
-	return convertToUnits(number)
+	return new(big.Rat).Mul(value, new(big.Rat).SetInt(getPowerOfTen(exponent)))
 }
 
-func convertToUnits(number json.Number) *big.Rat {
-	value := parseNumber(number)
-	return value.Mul(value, new(big.Rat).SetInt(getPowerOfTen(maxFractionDigits)))
+// getDecade returns the exponent of the first digit of a positive value.
+func getDecade(value *big.Rat) int {
+	decade := len(value.Num().String()) - len(value.Denom().String())
+	if shiftDecimal(value, -decade).Cmp(big.NewRat(1, 1)) < 0 {
+		decade--
+	}
+	return decade
 }
 
-// getBound returns the largest allowed value of sign times the number, in units.
-func getBound(schema object, inclusiveKeyword, exclusiveKeyword string, sign int64) *big.Int {
-	bound := getPowerOfTen(maxIntegerDigits + maxFractionDigits)
+// getBound returns the upper bound of sign times the number.
+func getBound(schema object, inclusiveKeyword, exclusiveKeyword string, sign int64) (bound *big.Rat, isExcluded bool) {
+	bound = largestFloat
 	for _, keyword := range []string{inclusiveKeyword, exclusiveKeyword} {
-		units := getUnits(schema, keyword)
-		if units == nil {
+		number, isNumber := schema.Values[keyword].(json.Number)
+		if !isNumber {
 			continue
 		}
-		numerator := new(big.Int).Mul(units.Num(), big.NewInt(sign))
-		// In draft 4, the exclusive keyword is a flag on the inclusive one.
-		if keyword == exclusiveKeyword || schema.Values[exclusiveKeyword] == true {
-			numerator.Sub(numerator, big.NewInt(1))
+		if value := new(big.Rat).Mul(parseNumber(number), big.NewRat(sign, 1)); value.Cmp(bound) <= 0 {
+			// In draft 4, the exclusive keyword is a flag on the inclusive one.
+			bound, isExcluded = value, keyword == exclusiveKeyword || schema.Values[exclusiveKeyword] == true
 		}
-		bound = getSmaller(bound, numerator.Div(numerator, units.Denom()))
 	}
-	return bound
+	return bound, isExcluded
 }
 
-// getFloatBound is getBound for a number that clients parse as a float64, which must not round to an excluded value.
-func getFloatBound(schema object, inclusiveKeyword, exclusiveKeyword string, sign int64) *big.Int {
-	bound := getBound(schema, inclusiveKeyword, exclusiveKeyword, sign)
-	if schema.Values[exclusiveKeyword] == true {
-		exclusiveKeyword = inclusiveKeyword
-	}
-	number, isNumber := schema.Values[exclusiveKeyword].(json.Number)
-	if !isNumber {
+// getLargest returns the largest value within a result of getBound. Clients parse any number but
+// an integer as a float64, which must not round to an excluded value.
+func getLargest(bound *big.Rat, isExcluded, isInteger bool) *big.Rat {
+	switch {
+	case !isExcluded:
 		return bound
+	case isInteger:
+		return new(big.Rat).Sub(bound, new(big.Rat).SetFrac(big.NewInt(1), bound.Denom()))
 	}
-	excluded, _ := parseNumber(number).Float64()
-	largest := math.Nextafter(float64(sign)*excluded, -math.MaxFloat64)
-	units := convertToUnits(json.Number(strconv.FormatFloat(largest, 'g', -1, 64)))
-	return getSmaller(bound, new(big.Int).Div(units.Num(), units.Denom()))
+	excluded, _ := bound.Float64()
+	return convertFloat(math.Nextafter(excluded, -math.MaxFloat64))
 }
 
-func getSmaller(first, second *big.Int) *big.Int {
-	if first.Cmp(second) < 0 {
-		return first
-	}
-	return second
+// numberRange is the set of numbers from low to high that are multiples of multiple, unless that is nil.
+type numberRange struct {
+	low, high, multiple *big.Rat
+	isInteger           bool
 }
 
-func (c *compiler) compileNumber(schema object, isInteger bool) expression {
-	getLimit := getFloatBound
-	step := big.NewInt(1)
-	lastExponent := 0
-	if isInteger {
-		getLimit = getBound
-		step = getPowerOfTen(maxFractionDigits)
-		lastExponent = maxFractionDigits
+func (s *syntax) compileNumber(schema object, isInteger bool) expression {
+	high, isHighExcluded := getBound(schema, "maximum", "exclusiveMaximum", 1)
+	negatedLow, isLowExcluded := getBound(schema, "minimum", "exclusiveMinimum", -1)
+	numbers := numberRange{
+		low: new(big.Rat).Neg(getLargest(negatedLow, isLowExcluded, isInteger)), high: getLargest(high, isHighExcluded, isInteger), isInteger: isInteger,
 	}
-	high := getLimit(schema, "maximum", "exclusiveMaximum", 1)
-	negatedLow := getLimit(schema, "minimum", "exclusiveMinimum", -1)
-	if multiple := getUnits(schema, "multipleOf"); multiple != nil && multiple.Sign() > 0 {
-		divisor := new(big.Int).GCD(nil, nil, step, multiple.Num())
-		step.Mul(step, multiple.Num()).Div(step, divisor)
+	if multiple, isNumber := schema.Values["multipleOf"].(json.Number); isNumber && parseNumber(multiple).Sign() > 0 {
+		numbers.multiple = parseNumber(multiple)
 	}
-	positive := magnitudes{c.Grammar, new(big.Int).Neg(negatedLow), high, step, lastExponent, map[string]expression{}}
-	negative := magnitudes{c.Grammar, new(big.Int).Neg(getSmaller(high, big.NewInt(-1))), negatedLow, step, lastExponent, map[string]expression{}}
-	return c.Choice(positive.compileAll(), c.Sequence(c.Literal("-"), negative.compileAll()))
+	return s.compileRange(numbers)
 }
 
-// magnitudes is the set of non-negative multiples of step from low to high, in units.
-type magnitudes struct {
-	rules           *grammar.Grammar
-	low, high, step *big.Int
-	// lastExponent is the power of ten, in units, of the last digit that may be written.
-	lastExponent int
-	// rests holds the results of compileRest. Most prefixes share one, so the grammar stays small.
-	rests map[string]expression
+// compileConstant matches the spellings of number.
+func (s *syntax) compileConstant(number json.Number) expression {
+	return s.compileRange(numberRange{low: parseNumber(number), high: parseNumber(number)})
 }
 
-// intersects reports whether the set has a member in [start, start+size).
-func (m magnitudes) intersects(start, size *big.Int) bool {
-	end := new(big.Int).Add(start, size)
-	largest := new(big.Int).Div(getSmaller(m.high, end.Sub(end, big.NewInt(1))), m.step)
-	largest.Mul(largest, m.step)
-	return largest.Cmp(start) >= 0 && largest.Cmp(m.low) >= 0
-}
-
-// compileAll has an alternative for each length of the integer part.
-func (m magnitudes) compileAll() expression {
-	const firstExponent = maxFractionDigits + maxIntegerDigits - 1
-	if !m.intersects(new(big.Int), getPowerOfTen(firstExponent+1)) {
-		return grammar.Nothing
-	}
-	return m.rules.Lazy(func() expression {
-		var options []expression
-		for exponent := maxFractionDigits; exponent <= firstExponent; exponent++ {
-			options = append(options, m.compileDigit(new(big.Int), exponent))
+func (s *syntax) compileRange(numbers numberRange) expression {
+	return compileCached(s.numbers, fmt.Sprint(numbers.low, numbers.high, numbers.multiple, numbers.isInteger), func() expression {
+		negated := numbers
+		negated.low, negated.high = new(big.Rat).Neg(numbers.high), new(big.Rat).Neg(numbers.low)
+		compile := func() expression {
+			if negated.high.Sign() <= 0 {
+				return s.compileUnsigned(numbers)
+			}
+			return s.Choice(s.compileUnsigned(numbers), s.Sequence(s.Literal("-"), s.compileUnsigned(negated)))
 		}
-		return m.rules.Choice(options...)
+		if s.newMagnitudes(numbers, 0).isEmpty() && s.newMagnitudes(negated, 0).isEmpty() {
+			return compile() // The caller must know whether it is Nothing.
+		}
+		return s.Lazy(compile)
 	})
 }
 
-// compileDigit matches the digit for 10^exponent and all that follows. The digits
-// before it have the value prefix.
-func (m magnitudes) compileDigit(prefix *big.Int, exponent int) expression {
-	size := getPowerOfTen(exponent)
-	var options []expression
-	for digit := range 10 {
-		value := big.NewInt(int64(digit))
-		value.Mul(value, size).Add(value, prefix)
-		isLeadingZero := value.Sign() == 0 && exponent > maxFractionDigits
-		if !isLeadingZero && m.intersects(value, size) {
-			options = append(options, m.rules.Sequence(m.rules.Literal(strconv.Itoa(digit)), m.compileRest(value, exponent)))
+// compileUnsigned matches those of numbers that are not negative.
+func (s *syntax) compileUnsigned(numbers numberRange) expression {
+	options := []expression{s.newMagnitudes(numbers, 0).compileAll()}
+	low, high := smallestFloat, numbers.high
+	if numbers.low.Cmp(low) > 0 {
+		low = numbers.low
+	}
+	if numbers.isInteger || low.Cmp(high) > 0 {
+		return options[0]
+	}
+	// addScientific adds the mantissas of a decade with the exponents from first to last, which must all allow the same ones.
+	addScientific := func(decade, first, last int) {
+		if first <= last {
+			options = append(options, s.Sequence(s.newMagnitudes(numbers, first).clipToDecade(decade).compileAll(), s.compileExponent(first, last)))
 		}
 	}
-	return m.rules.Choice(options...)
+	lowDecade, highDecade := getDecade(low), getDecade(high)
+	if numbers.multiple != nil {
+		for exponent := max(lowDecade, getDecade(numbers.multiple), -maxFractionDigits); exponent <= min(highDecade, -1); exponent++ {
+			addScientific(0, exponent, exponent)
+		}
+		return s.Choice(options...)
+	}
+	for decade := minMantissaDecade; decade <= maxMantissaDecade; decade++ {
+		// An unusual mantissa must be valid by itself, or a model that exceeds a bound would be led to an exponent.
+		if decade == 0 || lowDecade <= decade && decade <= highDecade && s.newMagnitudes(numbers, 0).containsDecade(decade) {
+			addScientific(decade, lowDecade-decade, lowDecade-decade)
+			addScientific(decade, lowDecade-decade+1, highDecade-decade-1)
+			addScientific(decade, highDecade-decade, highDecade-decade)
+		}
+	}
+	return s.Choice(options...)
 }
 
-// compileRest matches what follows the digit for 10^exponent.
-func (m magnitudes) compileRest(value *big.Int, exponent int) expression {
-	size := getPowerOfTen(exponent)
-	lowOffset, highOffset := new(big.Int).Sub(m.low, value), new(big.Int).Sub(m.high, value)
-	if lowOffset.Sign() < 0 {
-		lowOffset.SetInt64(0)
+func (s *syntax) compileExponent(first, last int) expression {
+	compileSigned := func(sign expression, low, high int) expression {
+		digits := s.newMagnitudes(numberRange{low: big.NewRat(int64(low), 1), high: big.NewRat(int64(high), 1), isInteger: true}, 0).compileAll()
+		return s.Sequence(sign, s.Repeat(s.Literal("0"), 0, 2), digits)
 	}
-	key := fmt.Sprint(exponent, lowOffset, getSmaller(highOffset, size), new(big.Int).Mod(value, m.step))
-	rest, isCached := m.rests[key]
-	if isCached {
-		return rest
+	negative := grammar.Nothing
+	if first < 0 {
+		negative = compileSigned(s.Literal("-"), -last, -first)
 	}
-	if exponent > m.lastExponent {
-		rest = m.rules.Lazy(func() expression { return m.compileDigit(value, exponent-1) })
-	}
-	if exponent == maxFractionDigits {
-		rest = m.rules.Sequence(m.rules.Literal("."), rest)
-	}
-	if exponent <= maxFractionDigits && m.intersects(value, big.NewInt(1)) {
-		rest = m.rules.Optional(rest)
-	}
-	m.rests[key] = rest
-	return rest
+	return s.Sequence(s.Choice(s.Literal("e"), s.Literal("E")), s.Choice(compileSigned(s.Optional(s.Literal("+")), first, last), negative))
 }

@@ -18,7 +18,7 @@ func TestNumberDoesNotRoundToExclusiveBound(t *testing.T) {
 		{`"type":"integer","exclusiveMinimum":100000000000000000`, "100000000000000000", "100000000000000001"},
 	} {
 		rules := grammar.New()
-		root, err := Compile(rules, []byte("{"+test.keywords+"}"), Options{IsStrict: true})
+		root, err := NewCompiler(rules).Compile([]byte("{"+test.keywords+"}"), Options{IsStrict: true})
 		if err != nil {
 			t.Fatalf("%s: %v", test.keywords, err)
 		}

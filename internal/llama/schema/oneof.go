@@ -8,16 +8,38 @@ import (
 	"github.com/caldera-inference/tandem/internal/llama/grammar"
 )
 
-// maxDiscriminatorDepth is the number of levels of properties and items in which
-// checkExclusive looks for a difference.
-const maxDiscriminatorDepth = 3
+const (
+	// maxDiscriminatorDepth is the number of levels of properties and items in which
+	// findOverlap looks for a difference.
+	maxDiscriminatorDepth = 3
+	// excludedNames is an internal keyword. It lists properties that an object may have only if it declares them.
+	excludedNames = "tandem:excludedNames"
+)
 
-// checkExclusive refuses a oneOf unless it equals an anyOf: no document in one option's
-// grammar is valid for another option.
-func (c *compiler) checkExclusive(options []object) {
-	if !c.isStrict {
-		return
+// makeExclusive returns the options of an anyOf that equals the oneOf of options: no document in one
+// option's grammar is valid for another option. It refuses the oneOf if it finds none.
+func (c *compiler) makeExclusive(options []object) []object {
+	if !c.isStrict || c.findOverlap(options) == nil {
+		return options
 	}
+	var requiredNames []any
+	for _, option := range options {
+		for _, alternative := range c.listAlternatives(option) {
+			requiredNames = append(requiredNames, getKeyword[[]any](c, alternative, "required")...)
+		}
+	}
+	for index, option := range options {
+		options[index] = c.mergeSchemas(option, newSchema(excludedNames, requiredNames))
+	}
+	if indexes := c.findOverlap(options); indexes != nil {
+		c.reportUnenforceable(fmt.Sprintf(`a "oneOf" whose options %d and %d may overlap; use "anyOf", `+
+			`or give each option a required property with its own "const"`, indexes[0], indexes[1]))
+	}
+	return options
+}
+
+// findOverlap returns nil, or the indexes of two options that may accept the same document.
+func (c *compiler) findOverlap(options []object) []int {
 	alternatives := make([][]object, len(options))
 	for index, option := range options {
 		alternatives[index] = c.listAlternatives(option)
@@ -30,12 +52,11 @@ func (c *compiler) checkExclusive(options []object) {
 				isExcluded = c.excludesAll(generated, others, depth)
 			}
 			if !isExcluded {
-				c.reportUnenforceable(fmt.Sprintf(`a "oneOf" whose options %d and %d may overlap; use "anyOf", `+
-					`or give each option a required property with its own "const"`, index, otherIndex))
-				return
+				return []int{index, otherIndex}
 			}
 		}
 	}
+	return nil
 }
 
 // listAlternatives returns schemas without $ref, allOf, anyOf and oneOf. Each value that
@@ -121,7 +142,8 @@ func (c *compiler) excludesObjects(generated, other object, depth int) bool {
 	generatedNames := getKeyword[[]any](c, generated, "required")
 	for _, required := range slices.Concat(generatedNames, getKeyword[[]any](c, other, "required")) {
 		name, _ := required.(string)
-		isGenerated := getKeyword[object](c, generated, "properties").Has(name) || slices.Contains(generatedNames, any(name)) || c.isMap(generated)
+		isGenerated := getKeyword[object](c, generated, "properties").Has(name) || slices.Contains(generatedNames, any(name)) ||
+			isOpen(generated) && !slices.Contains(getKeyword[[]any](c, generated, excludedNames), any(name))
 		if !isGenerated || c.excludesAll(c.listAlternatives(c.getPropertySchema(generated, name)), c.listAlternatives(c.getPropertySchema(other, name)), depth) {
 			return true
 		}
@@ -136,7 +158,8 @@ func (c *compiler) hasDisjointCounts(first, second object, minKeyword, maxKeywor
 
 // isBelow reports whether the largest number of first is below the smallest of second.
 func isBelow(first, second object) bool {
-	high := getBound(first, "maximum", "exclusiveMaximum", 1)
-	negatedLow := getBound(second, "minimum", "exclusiveMinimum", -1)
-	return new(big.Int).Add(high, negatedLow).Sign() < 0
+	high, isHighExcluded := getBound(first, "maximum", "exclusiveMaximum", 1)
+	negatedLow, isLowExcluded := getBound(second, "minimum", "exclusiveMinimum", -1)
+	order := new(big.Rat).Add(high, negatedLow).Sign()
+	return order < 0 || order == 0 && (isHighExcluded || isLowExcluded)
 }

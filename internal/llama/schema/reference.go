@@ -2,6 +2,7 @@ package schema
 
 import (
 	"fmt"
+	"maps"
 	"net/url"
 	"slices"
 	"strconv"
@@ -24,7 +25,9 @@ func (c *compiler) compileOnce(key string, getSchema func() any) expression {
 		// Recursive uses get this placeholder.
 		c.references[key] = c.Lazy(func() expression { return c.references[key] })
 		c.openReferences[key] = c.valueDepth
+		c.unionDepth++
 		c.references[key] = c.compileSchema(getSchema())
+		c.unionDepth--
 		delete(c.openReferences, key)
 	}
 	if depth, isOpen := c.openReferences[key]; isOpen {
@@ -68,7 +71,7 @@ func (c *compiler) findUnsatisfiableReferences() map[string]expression {
 	if len(c.placeholders) == 0 {
 		return nil
 	}
-	targets, unsatisfiable := map[expression]expression{}, map[string]expression{}
+	targets, unsatisfiable := maps.Clone(c.requirements), map[string]expression{}
 	for reference, placeholder := range c.placeholders {
 		targets[placeholder] = c.references[reference]
 	}

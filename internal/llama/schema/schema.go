@@ -1,7 +1,7 @@
 // Package schema compiles a JSON schema to a grammar of valid documents.
 //
-// The grammar need not contain every valid document: properties come in the
-// schema's order, and an object that lists properties gets no others.
+// A grammar that forbids a token inside a value makes the model write another value. So it has
+// every valid value in all usual spellings, with the exceptions that docs/models.md lists.
 package schema
 
 import (
@@ -31,7 +31,7 @@ type (
 // Options modify Compile.
 type Options struct {
 	// IsStrict makes a keyword that a grammar cannot enforce an error. Otherwise it is
-	// ignored, and so is a schema that no value satisfies.
+	// ignored, and so are "format", the order of "properties" and a schema that no value satisfies.
 	IsStrict bool
 	// RequiresObject restricts the document to an object.
 	RequiresObject bool
@@ -45,27 +45,38 @@ type compiler struct {
 	references map[string]expression
 	// placeholders holds the expression that stood for each $ref inside its own target.
 	placeholders map[string]expression
+	// requirements holds the required members of each lazy object, which decide whether it has a value.
+	requirements map[expression]expression
 	// alternatives holds the result of listAlternatives for each $ref.
 	alternatives map[string][]object
 	// openReferences holds the valueDepth of each $ref whose target is being compiled.
 	openReferences map[string]int
 	// depth counts the enclosing subschemas, and valueDepth the objects and arrays.
 	depth, valueDepth int
-	subschemaCount    int
+	// unionDepth counts the enclosing unions, and the targets of references, which a union may share.
+	unionDepth     int
+	subschemaCount int
 	// comparisonCount counts the calls of isValid and excludesAlternative.
 	comparisonCount int
 	err             error
 }
 
-// Compile adds the documents of the encoded schema to rules.
-func Compile(rules *grammar.Grammar, encoded []byte, options Options) (grammar.Expression, error) {
+// Compiler adds schemas to one grammar, in which they share what they have in common.
+type Compiler struct{ syntax *syntax }
+
+// NewCompiler returns a compiler for rules.
+func NewCompiler(rules *grammar.Grammar) Compiler { return Compiler{newSyntax(rules)} }
+
+// Compile returns the documents of the encoded schema.
+func (shared Compiler) Compile(encoded []byte, options Options) (grammar.Expression, error) {
 	root, err := orderedjson.Decode(encoded)
 	if err != nil {
 		return grammar.Nothing, err
 	}
 	c := compiler{
-		syntax: newSyntax(rules), isStrict: options.IsStrict, root: root, placeholders: map[string]expression{},
+		syntax: shared.syntax, isStrict: options.IsStrict, root: root, placeholders: map[string]expression{},
 		references: map[string]expression{}, alternatives: map[string][]object{}, openReferences: map[string]int{},
+		requirements: map[expression]expression{},
 	}
 	if hasRebasedReference(root, true, false) {
 		c.reportUnenforceable(`a "$ref" in a subschema with its own "$id"`)
@@ -169,9 +180,7 @@ func (c *compiler) compileSchema(value any) expression {
 	case hasValues(schema):
 		return c.compileValues(schema)
 	case schema.Has("oneOf"):
-		options := c.listOptions(schema, "oneOf")
-		c.checkExclusive(options)
-		return c.compileUnion(options)
+		return c.compileUnion(c.makeExclusive(c.listOptions(schema, "oneOf")))
 	}
 	var options []expression
 	for _, name := range c.getGeneratedTypes(schema) {
@@ -182,31 +191,13 @@ func (c *compiler) compileSchema(value any) expression {
 }
 
 func (c *compiler) compileUnion(schemas []object) expression {
+	c.unionDepth++
+	defer func() { c.unionDepth-- }()
 	var options []expression
 	for _, schema := range schemas {
 		options = append(options, c.compileSchema(schema))
 	}
 	return c.Choice(options...)
-}
-
-func (c *compiler) compileValues(schema object) expression {
-	var options []expression
-	for _, value := range c.listValues(schema) {
-		options = append(options, c.compileLiteral(value))
-	}
-	return c.Choice(options...)
-}
-
-func (c *compiler) compileLiteral(value any) expression {
-	if !c.isWithinLimits() {
-		return grammar.Nothing
-	}
-	encoded := encodeValue(value)
-	if c.Len()+len(encoded) > maxExpressionCount {
-		c.setError("the schema is too large: its names and values need more than %d grammar nodes", maxExpressionCount)
-		return grammar.Nothing
-	}
-	return c.Literal(encoded)
 }
 
 func getTypeName(value any) string {

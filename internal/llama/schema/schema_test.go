@@ -99,11 +99,20 @@ func decodeDocument(t *testing.T, text string) any {
 	return value
 }
 
+func newValidator(t *testing.T, source string) *jsonschema.Schema {
+	compiler := jsonschema.NewCompiler()
+	compiler.AssertFormat()
+	if err := compiler.AddResource("schema", decodeDocument(t, source)); err != nil {
+		t.Fatal(err)
+	}
+	return compiler.MustCompile("schema")
+}
+
 func TestGrammarAgreesWithValidator(t *testing.T) {
 	longtest.SkipUnlessEnabled(t)
 	for source, documents := range examples {
 		rules := grammar.New()
-		root, err := Compile(rules, []byte(source), Options{IsStrict: true})
+		root, err := NewCompiler(rules).Compile([]byte(source), Options{IsStrict: true})
 		if err != nil {
 			t.Fatalf("%s: %v", source, err)
 		}
@@ -121,12 +130,7 @@ func TestGrammarAgreesWithValidator(t *testing.T) {
 // checkDocuments validates documentCount random matches of root against the schema source, except
 // for those that are incomplete after maxDocumentBytes.
 func checkDocuments(t *testing.T, source string, rules *grammar.Grammar, root grammar.Expression, documentCount int) (incompleteCount int) {
-	compiler := jsonschema.NewCompiler()
-	compiler.AssertFormat()
-	if err := compiler.AddResource("schema", decodeDocument(t, source)); err != nil {
-		t.Fatal(err)
-	}
-	validator := compiler.MustCompile("schema")
+	validator := newValidator(t, source)
 	random := rand.New(rand.NewPCG(1, uint64(len(source))))
 	for range documentCount {
 		document, isComplete := generateDocument(t, rules, root, random)
@@ -152,11 +156,11 @@ func TestUnenforceableKeywordIsAnErrorOnlyIfStrict(t *testing.T) {
 		`{"items":{"$id":"a","items":{"$ref":"#"}}}`:     "$id",
 		`{"type":"float"}`:                               "float",
 	} {
-		_, err := Compile(grammar.New(), []byte(source), Options{IsStrict: true})
+		_, err := NewCompiler(grammar.New()).Compile([]byte(source), Options{IsStrict: true})
 		if err == nil || !strings.Contains(err.Error(), expected) {
 			t.Errorf("%s: error %v does not name %s", source, err, expected)
 		}
-		if _, err := Compile(grammar.New(), []byte(source), Options{}); err != nil {
+		if _, err := NewCompiler(grammar.New()).Compile([]byte(source), Options{}); err != nil {
 			t.Errorf("%s without IsStrict: %v", source, err)
 		}
 	}
@@ -164,7 +168,7 @@ func TestUnenforceableKeywordIsAnErrorOnlyIfStrict(t *testing.T) {
 
 func TestPatternsUseECMAScriptWhiteSpace(t *testing.T) {
 	rules := grammar.New()
-	root, err := Compile(rules, []byte(`{"type":"string","pattern":"^\\S.$"}`), Options{IsStrict: true})
+	root, err := NewCompiler(rules).Compile([]byte(`{"type":"string","pattern":"^\\S.$"}`), Options{IsStrict: true})
 	for text, expected := range map[string]bool{"é漢": true, "\u00a0a": false, "a\u2028": false} {
 		if actual := rules.MatchesEmpty(rules.Consume(root, `"`+text+`"`)); err != nil || actual != expected {
 			t.Errorf("the match of %q is %t with error %v, expected %t", text, actual, err, expected)
@@ -182,7 +186,7 @@ func TestMutualRecursionWithSiblingsIsCompiled(t *testing.T) {
 			index, strings.Join(options, ",")))
 	}
 	source, rules := `{"$ref":"#/$defs/0","$defs":{`+strings.Join(definitions, ",")+`}}`, grammar.New()
-	root, err := Compile(rules, []byte(source), Options{IsStrict: true})
+	root, err := NewCompiler(rules).Compile([]byte(source), Options{IsStrict: true})
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -207,7 +211,7 @@ func TestInvalidSchemaIsRefused(t *testing.T) {
 		`{"$ref":"#","type":"object"}`: "no value",
 		`{"$ref":"#/$defs/0","$defs":{` + exponential + `}}`: "too large",
 	} {
-		_, err := Compile(grammar.New(), []byte(source), Options{IsStrict: true})
+		_, err := NewCompiler(grammar.New()).Compile([]byte(source), Options{IsStrict: true})
 		if err == nil || !strings.Contains(err.Error(), expected) {
 			t.Errorf("%.60s: error is %v, expected %q", source, err, expected)
 		}
@@ -220,7 +224,7 @@ func FuzzCompile(f *testing.F) {
 	}
 	f.Fuzz(func(t *testing.T, source, document string) {
 		rules := grammar.New()
-		root, err := Compile(rules, []byte(source), Options{})
+		root, err := NewCompiler(rules).Compile([]byte(source), Options{})
 		if err == nil && rules.MatchesEmpty(rules.Consume(root, document)) {
 			decodeDocument(t, document)
 		}
@@ -234,12 +238,12 @@ func TestRecursionWithoutFiniteValueIsRemoved(t *testing.T) {
 		"chain":{"properties":{"next":{"$ref":"#/$defs/chain"}},"required":["next"]}}`
 	for _, name := range []string{"person", "chain"} {
 		keywords := fmt.Sprintf(`"properties":{"a":{"$ref":"#/$defs/%s"},"b":{"$ref":"#/$defs/team"}},%s`, name, definitions)
-		_, err := Compile(grammar.New(), []byte(`{"required":["a"],`+keywords+`}`), Options{IsStrict: true})
+		_, err := NewCompiler(grammar.New()).Compile([]byte(`{"required":["a"],`+keywords+`}`), Options{IsStrict: true})
 		if err == nil || !strings.Contains(err.Error(), "no value") {
 			t.Errorf("required %s: error is %v, expected that no value satisfies the schema", name, err)
 		}
 		rules := grammar.New()
-		root, err := Compile(rules, []byte(`{`+keywords+`}`), Options{IsStrict: true})
+		root, err := NewCompiler(rules).Compile([]byte(`{`+keywords+`}`), Options{IsStrict: true})
 		if err != nil || rules.Consume(root, `{"`) != grammar.Nothing || !rules.MatchesEmpty(rules.Consume(root, "{}")) {
 			t.Errorf("optional %s: error is %v, expected a grammar of only the empty object", name, err)
 		}

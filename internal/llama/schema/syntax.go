@@ -1,6 +1,7 @@
 package schema
 
 import (
+	"slices"
 	"unicode/utf8"
 
 	"github.com/caldera-inference/tandem/internal/llama/grammar"
@@ -9,54 +10,54 @@ import (
 // Limits that keep a model from filling its answer with white space or digits.
 const (
 	maxIndentation    = 20
-	maxIntegerDigits  = 20
-	maxFractionDigits = 15
+	maxIntegerDigits  = 40
+	maxFractionDigits = 24
 )
 
 // syntax holds the expressions of JSON that depend on no schema.
 type syntax struct {
 	*grammar.Grammar
 	space, comma, colon, character expression
-	boolean, anyValue              expression
+	// stringRest matches any string after its opening quote.
+	stringRest, boolean, anyValue expression
+	// These hold the results of compileClass, compileNumber and compileFormat.
+	classes, numbers, formats map[string]expression
 }
 
 func newSyntax(rules *grammar.Grammar) *syntax {
-	s := &syntax{Grammar: rules}
+	s := &syntax{Grammar: rules, classes: map[string]expression{}, numbers: map[string]expression{}, formats: map[string]expression{}}
 	blank := s.Literal(" ")
 	s.space = s.Choice(grammar.Empty, blank, s.Sequence(s.Literal("\n"), s.Repeat(s.Choice(blank, s.Literal("\t")), 0, maxIndentation)))
-	s.comma = s.Sequence(s.Literal(","), s.space)
-	s.colon = s.Sequence(s.Literal(":"), s.Optional(blank))
-	s.character = s.characterRange(0, utf8.MaxRune)
+	s.comma = s.Sequence(s.Optional(blank), s.Literal(","), s.space)
+	s.colon = s.Sequence(s.Optional(blank), s.Literal(":"), s.Optional(blank))
+	s.character = s.compileClass(0, utf8.MaxRune)
+	s.stringRest = s.Sequence(s.Repeat(s.character, 0, grammar.Unbounded), s.Literal(`"`))
 	s.boolean = s.Choice(s.Literal("true"), s.Literal("false"))
-
-	digit := s.ByteRange('0', '9')
-	positive := s.Sequence(s.ByteRange('1', '9'), s.Repeat(digit, 0, maxIntegerDigits-1))
-	integer := s.Sequence(s.Optional(s.Literal("-")), s.Choice(s.Literal("0"), positive))
-	fraction := s.Optional(s.Literal("."), s.Repeat(digit, 1, maxFractionDigits))
-	exponent := s.Optional(s.Literal("e"), s.Choice(grammar.Empty, s.Literal("+"), s.Literal("-")), s.Repeat(digit, 1, 2))
-	number := s.Sequence(integer, fraction, exponent)
-
 	s.anyValue = s.Lazy(func() expression {
-		text := s.quoted(s.Repeat(s.character, 0, grammar.Unbounded))
-		return s.Choice(text, number, s.boolean, s.Literal("null"),
+		text := s.Sequence(s.Literal(`"`), s.stringRest)
+		return s.Choice(text, s.compileNumber(object{}, false), s.boolean, s.Literal("null"),
 			s.enclosed("[", s.list(s.anyValue), "]"),
 			s.enclosed("{", s.list(s.Sequence(text, s.colon, s.anyValue)), "}"))
 	})
 	return s
 }
 
-// characterRange matches one code point from low to high inside a string.
-func (s *syntax) characterRange(low, high rune) expression {
-	options := []expression{
-		s.RuneRange(max(low, ' '), min(high, '"'-1)),
-		s.RuneRange(max(low, '"'+1), min(high, '\\'-1)),
-		s.RuneRange(max(low, '\\'+1), high),
-	}
-	for value := low; value <= min(high, '\\'); value++ {
-		if value < ' ' || value == '"' || value == '\\' {
-			encoded := encodeValue(string(value))
-			options = append(options, s.Literal(encoded[1:len(encoded)-1]))
+// branchOnDigit matches the hexadecimal digit firstDigit+index and then rests[index], for any index.
+// Digits with equal rests share an option, since a server tracks each option for each token.
+func (s *syntax) branchOnDigit(firstDigit int, rests []expression) expression {
+	var options []expression
+	for index, rest := range rests {
+		if rest == grammar.Nothing || slices.Index(rests, rest) < index {
+			continue
 		}
+		var digits []expression
+		for offset, other := range rests {
+			if other == rest {
+				lower, upper := "0123456789abcdef"[firstDigit+offset], "0123456789ABCDEF"[firstDigit+offset]
+				digits = append(digits, s.ByteRange(lower, lower), s.ByteRange(upper, upper))
+			}
+		}
+		options = append(options, s.Sequence(s.Choice(digits...), rest))
 	}
 	return s.Choice(options...)
 }
@@ -72,4 +73,14 @@ func (s *syntax) enclosed(opening string, content expression, closing string) ex
 // list matches any number of items with commas between them.
 func (s *syntax) list(item expression) expression {
 	return s.Optional(item, s.Repeat(s.Sequence(s.comma, item), 0, grammar.Unbounded))
+}
+
+// compileCached returns the result of the first compile for key.
+func compileCached(cache map[string]expression, key string, compile func() expression) expression {
+	result, isCached := cache[key]
+	if !isCached {
+		result = compile()
+		cache[key] = result
+	}
+	return result
 }
