@@ -1,6 +1,7 @@
 package completion
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	cryptorand "crypto/rand"
@@ -93,6 +94,10 @@ type CallIDs struct {
 	InputHash, Seed uint64
 }
 
+// inputHashPrefix starts the Metadata of a keyed turn that has no other, and its CallIDs.InputHash follows. A retry's
+// own input can differ, such as if an image's URL has expired.
+const inputHashPrefix = "#"
+
 // HashInput returns the CallIDs.InputHash of operation.
 func HashInput(operation *wire.Request) uint64 {
 	return xxh3.HashSeed(operation.Input, xxh3.Hash(operation.Parameters))
@@ -142,6 +147,9 @@ func openTurn(service *api.Service, request *api.Request, operation wire.Request
 		}
 	}
 	inputHash := HashInput(&operation)
+	if idempotencyKey != "" && operation.Metadata == nil {
+		operation.Metadata = binary.LittleEndian.AppendUint64([]byte(inputHashPrefix), inputHash)
+	}
 	operation.AttachImages()
 	if err := CheckSize("the input, instructions and tools", len(operation.Source), wire.MaxSourceSize); err != nil {
 		return nil, err
@@ -157,6 +165,9 @@ func openTurn(service *api.Service, request *api.Request, operation wire.Request
 	}
 	if err != nil {
 		return nil, err.MakeRetryable()
+	}
+	if saved, isSaved := bytes.CutPrefix(call.Reply.Turn.Metadata, []byte(inputHashPrefix)); isSaved && len(saved) == binary.Size(inputHash) {
+		inputHash = binary.LittleEndian.Uint64(saved)
 	}
 	turn := &Turn{
 		ID:      NewTurnID(request.Tenant, call.Reply),

@@ -2,6 +2,7 @@ package openai_test
 
 import (
 	"context"
+	"encoding/base64"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -13,7 +14,6 @@ import (
 
 	"github.com/caldera-inference/tandem/internal/gateway/api"
 	"github.com/caldera-inference/tandem/internal/gateway/gatewaytest"
-	"github.com/caldera-inference/tandem/internal/gateway/imagefile"
 	"github.com/caldera-inference/tandem/internal/member/tenant"
 	"github.com/caldera-inference/tandem/internal/store/objectstore"
 	"github.com/caldera-inference/tandem/internal/store/objectstore/buckettest"
@@ -168,7 +168,7 @@ func TestResentItemsAreAddedOnce(t *testing.T) {
 
 func TestItemsAreListedAsAdded(t *testing.T) {
 	t.Parallel()
-	longText, imageURL := strings.Repeat(`long \"text\" `, 200), imagefile.FormatDataURL(testimage.NewPNG(200, 1))
+	longText, imageURL := strings.Repeat(`long \"text\" `, 200), "data:image/jpg;base64,"+base64.StdEncoding.EncodeToString(testimage.NewPNG(200, 1))
 	items := []string{
 		`{"type":"shell_call","id":"1","status":"completed","call_id":"s1","action":{"commands":["ls"]}}`,
 		`{"type":"shell_call_output","id":"2","status":"completed","call_id":"s1","output":[{"stdout":"a","stderr":""}]}`,

@@ -2,6 +2,7 @@ package openai
 
 import (
 	"bytes"
+	"encoding/base64"
 	"encoding/json"
 	"slices"
 	"strconv"
@@ -16,7 +17,7 @@ import (
 const (
 	// minPackedSize is the size from which a string is stored only in the completion.Item.
 	minPackedSize = 1024
-	// packMarker surrounds the index of such a string in listLongStrings. No JSON text has this byte.
+	// packMarker surrounds the index in listLongStrings of what a JSON string ends with. No JSON text has this byte.
 	packMarker = "\xff"
 )
 
@@ -142,12 +143,12 @@ func appendUnreadFields(text []byte, object *jsonbody.Object) []byte {
 	return append(text, '}')
 }
 
-// listLongStrings returns the long texts of item and the URLs of its image files. Their order is part of the stored format.
+// listLongStrings returns the long texts of item and its image files in base64. Their order is part of the stored format.
 func listLongStrings(item *completion.Item) []string {
 	texts := slices.DeleteFunc(slices.Clone(item.Texts), func(text string) bool { return len(text) < minPackedSize })
 	for _, image := range item.Images {
 		if image.Data != nil {
-			texts = append(texts, imagefile.FormatDataURL(image.Data))
+			texts = append(texts, base64.StdEncoding.EncodeToString(image.Data))
 		}
 	}
 	return texts
@@ -171,9 +172,16 @@ func packJSON(text []byte, item *completion.Item) itemForm {
 		end++
 		var decoded string
 		if end-start >= minPackedSize && start >= len(formatIDPrefix(item.ID)) && json.Unmarshal(text[start:end], &decoded) == nil {
-			if index, isLong := indexes[decoded]; isLong {
-				packed = append(append(packed, text[copiedSize:start]...), packMarker+strconv.Itoa(index)+packMarker...)
-				copiedSize = end
+			omittedStart := start + 1
+			index, isLong := indexes[decoded]
+			if !isLong && len(item.Images) > 0 { // A data URL keeps its header, which need not name the file's type.
+				file, _ := imagefile.DecodeBase64(decoded[strings.IndexByte(decoded, ',')+1:]) // No image is empty.
+				index, isLong = indexes[base64.StdEncoding.EncodeToString(file)]
+				omittedStart += bytes.IndexByte(text[omittedStart:end], ',') + 1
+			}
+			if isLong {
+				packed = append(append(packed, text[copiedSize:omittedStart]...), packMarker+strconv.Itoa(index)+packMarker...)
+				copiedSize = end - 1
 			}
 		}
 		if start = bytes.IndexByte(text[end:], '"'); start >= 0 {
@@ -194,7 +202,8 @@ func unpackJSON(packed []byte, item *completion.Item) (text []byte) {
 			text = append(text, part...)
 		} else {
 			index, _ := strconv.Atoi(part) // packJSON has written it.
-			text = jsonbody.Append(text, longStrings[index])
+			quoted := jsonbody.Append(nil, longStrings[index])
+			text = append(text, quoted[1:len(quoted)-1]...)
 		}
 	}
 	return text

@@ -6,12 +6,14 @@ import (
 	"net/http"
 	"net/http/httptest"
 	"strings"
+	"sync/atomic"
 	"testing"
 
 	"github.com/caldera-inference/tandem/internal/gateway"
 	"github.com/caldera-inference/tandem/internal/gateway/completion"
 	"github.com/caldera-inference/tandem/internal/gateway/gatewaytest"
 	"github.com/caldera-inference/tandem/internal/gateway/imagefile"
+	"github.com/caldera-inference/tandem/internal/testtools/testimage"
 )
 
 func TestExpiredImageURLBecomesNote(t *testing.T) {
@@ -74,4 +76,23 @@ func TestPromptAfterAssistantInputIsTheSameWithAKey(t *testing.T) {
 	fields := `"input":"More.",` + formatPrevious(parent.ID)
 	expected := client.sendAgentRequest("responses/input_tokens", fields).readResult(200).InputTokens
 	expectEqual(t, "input tokens", client.sendAgentRequest("responses", fields).readResult(200).Usage.InputTokens, expected)
+}
+
+func TestKeyedRetryKeepsCallIDsAfterImageExpires(t *testing.T) {
+	t.Parallel()
+	var isExpired atomic.Bool
+	server := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, _ *http.Request) {
+		if !isExpired.Swap(true) {
+			_, _ = writer.Write(testimage.NewPNG(imageSide, 0))
+		}
+	}))
+	defer server.Close()
+	member := gatewaytest.StartCluster(t, 3, 0).StartGateway(func(config *gateway.Config) { config.ImageHosts = imagefile.Hosts{server.Listener.Addr().String()} })
+	body := `{"model":"fake-agent","tool_choice":"required","tools":[{"type":"function","function":{"name":"find"}}],` +
+		strings.Replace(imageForms["tool of a chat"].fields, "URL", server.URL, 1) + `}`
+	getCallID := func() string {
+		response := gatewaytest.SendRequest(t, member.URL, "POST /v1/chat/completions", body, http.Header{"Idempotency-Key": {"k"}})
+		return newTestReply(t, response).readResult(200).Choices[0].Message.ToolCalls[0].ID
+	}
+	expectEqual(t, "ID of the call", getCallID(), getCallID())
 }
