@@ -209,7 +209,7 @@ func (p *procedure) prepareTurn(ctx context.Context, reply *wire.Reply, session 
 	}
 	restored := p.environment.RouteToCell(ctx, wire.Request{
 		Operation: wire.OperationCreate, IsRestore: true, Key: p.request.Key, Model: session.Head.Model, QuotaBytes: p.request.QuotaBytes,
-		Tier: p.request.Tier, CanWait: p.request.CanWait, Offerer: p.request.Offerer,
+		Tier: p.request.Tier, CanWait: p.request.CanWait, Offerer: p.request.Offerer, IdleFor: session.GetIdleDuration(p.environment.GetTime()),
 	})
 	if restored.Code == wire.CodeNameStored { // The node has read the log, which may show a failure.
 		return p.refuseLostSession(ctx, restored)

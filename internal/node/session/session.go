@@ -75,6 +75,8 @@ type Session struct {
 	addedAt    clock.Monotonic
 	// usedAt is the last time at which a turn was running, a request renewed the session, or the node lost its role.
 	usedAt clock.Monotonic
+	// restoredIdleFor is the wire.Request.IdleFor of the restore that has added the session to this node.
+	restoredIdleFor time.Duration
 	// idleTimeout is the last one that the node has applied as the owner.
 	idleTimeout time.Duration
 	// readerDeadline is the time until which the turns are kept for a reader that was interrupted.

@@ -33,7 +33,7 @@ func Restore(n *Services, job *storage.Job) {
 		c.Request.State = open.State
 	}
 	s := Add(n, c.Request.Key, open.UID.DeriveResidency(n.Random.Uint64()))
-	s.log = log
+	s.log, s.restoredIdleFor = log, max(c.Request.IdleFor, 0)
 	s.appendStoreEntry(open)
 	s.proposeCreation(c)
 }
@@ -136,7 +136,11 @@ func (o *owner) getEventLimit() uint64 {
 // closeLog appends the last entry of a session in the store. reconcileEnding then ends the residency.
 func (o *owner) closeLog(action wire.StoreAction) {
 	s := o.session
-	s.appendStoreEntry(&wire.StoreEntry{Action: action, IdleFor: max(s.node.Now.Monotonic.Sub(s.usedAt), 1)}) // see Header.IsResidencyOpen
+	idleFor := s.node.Now.Monotonic.Sub(s.usedAt)
+	if s.usedAt == s.addedAt { // A restore is no use unless its turn starts or waits.
+		idleFor += s.restoredIdleFor
+	}
+	s.appendStoreEntry(&wire.StoreEntry{Action: action, IdleFor: max(idleFor, 1)}) // see Header.IsResidencyOpen
 	o.requestAppend()
 	s.QueueReconcile()
 }

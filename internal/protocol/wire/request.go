@@ -171,6 +171,8 @@ type Request struct {
 	// IsRestore marks a create that makes the stored session with Key resident, and starts no turn. It
 	// has succeeded if the reply is CodeNoEvents.
 	IsRestore bool `cbor:"551,keyasint,omitempty"`
+	// IdleFor is the time since the last use of the session that such a create restores.
+	IdleFor time.Duration `cbor:"559,keyasint,omitempty"`
 	// StoreSequence is the number of a create's first object in the store. With 0 it is 1, and the node
 	// checks that Key has no other object.
 	StoreSequence uint64 `cbor:"552,keyasint,omitempty"`

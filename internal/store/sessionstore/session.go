@@ -33,6 +33,14 @@ func (s *Session) HasTimedOut(now time.Time, timeout time.Duration) bool {
 	return !s.UsedAt.IsZero() && !s.Head.IsResidencyOpen() && now.Sub(s.UsedAt) >= timeout
 }
 
+// GetIdleDuration returns the time from the session's last use until now, which is 0 while its residency is open.
+func (s *Session) GetIdleDuration(now time.Time) time.Duration {
+	if s.Head.IsResidencyOpen() {
+		return 0
+	}
+	return max(now.Sub(s.UsedAt), 0)
+}
+
 // ReadState returns the engine's state after a finished turn.
 func (s *Session) ReadState(turn *sessionlog.Turn) []byte {
 	if turn == s.Log.GetLastTurn() && len(s.Head.State) > 0 {
@@ -110,10 +118,7 @@ func NewTombstone(key string, sequence uint64, uid wire.UID) *Object {
 func (s *Session) newNextObject(now time.Time) *Object {
 	next := s.Head
 	next.Sequence++
-	next.Writer, next.NeedsPurge, next.IdleFor = 0, false, max(now.Sub(s.UsedAt), 0)
-	if s.Head.IsResidencyOpen() {
-		next.IdleFor = 0
-	}
+	next.Writer, next.NeedsPurge, next.IdleFor = 0, false, s.GetIdleDuration(now)
 	return &Object{Header: next}
 }
 

@@ -343,6 +343,19 @@ func TestTenantsIdleTimeoutEvictsResidentSession(t *testing.T) {
 	})
 }
 
+func TestRefusedTurnDoesNotRestartIdleTimeout(t *testing.T) {
+	runStoreScript(t, func(w *world) { w.config.IdleTimeout, w.config.ResidentTimeout = 30*time.Second, time.Second }, func(w *world) {
+		w.requestOutcome(newStoredCreate(storedKey, 1), wire.CodeOK, 2)
+		w.runFor(20 * time.Second)
+		w.startStoreCall(w.gateways[0], newStoredCreate(storedKey, 2), nil) // It restores the session, and gets a conflict.
+		w.runFor(15 * time.Second)
+		w.startStoreCall(w.gateways[0], wire.Request{Operation: wire.OperationStatus, Key: storedKey, IsSweep: true}, nil)
+		if w.runFor(time.Second); w.loadStoredSession(storedKey).Exists() {
+			w.failCheck("wrong expiry", "the session exists 35 s after its last turn")
+		}
+	})
+}
+
 func TestWaitingTurnKeepsItsSession(t *testing.T) {
 	for _, residentTimeout := range []time.Duration{time.Hour, time.Second} {
 		runStoreScript(t, func(w *world) {
