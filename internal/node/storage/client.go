@@ -123,7 +123,7 @@ func (c *Client) NewUnavailableReply(record wire.Record) wire.Reply {
 	if c.isMissing {
 		reply.Message = fmt.Sprintf("node %s lacks the gateways' --store, so it serves only requests that are not stored; restart it with that flag", c.settings.Self.Name)
 	} else if c.isCopy {
-		reply.Message = fmt.Sprintf("the --store of node %s lacks the gateways' recent writes, so it serves only requests that are not stored", c.settings.Self.Name)
+		reply.Message = fmt.Sprintf("the --store of node %s shares no writes with the gateways', so it serves only requests that are not stored", c.settings.Self.Name)
 	}
 	return reply
 }

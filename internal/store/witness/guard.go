@@ -1,8 +1,9 @@
-// Package witness proves that a member's store is the gateways' one, and not a copy of it or a bucket of the same name
-// on another server (rule S6 of internal/README.md).
+// Package witness proves that a member's store is the cluster's, and not a copy of it or a bucket of the same name on
+// another server (rule S6 of internal/README.md).
 //
-// Each gateway keeps a witness in the store: an object with the IDs of the members that it has seen. An ID is drawn at
-// its member's start, so a member that finds its own has seen a write that followed the start of both.
+// Each member keeps a witness in the store: an object with the IDs of the members whose witnesses it has seen there. An
+// ID is drawn at its member's start. So a member that finds its own in another's witness knows that writes pass in both
+// directions, which they do not between a store and its copy, even one that is refreshed.
 package witness
 
 import (
@@ -18,61 +19,122 @@ import (
 	"github.com/caldera-inference/tandem/internal/store/objectstore"
 )
 
-// protocolVersion is the first whose gateways write a witness. Beside an earlier one, the store's name decides.
-const protocolVersion = 6
+const (
+	// protocolVersion is the first whose members write a witness. Beside an earlier gateway, the store's name decides.
+	protocolVersion = 6
+	// The anchorCount nodes with the lowest IDs look for the gateways' witnesses. All gateways look for all members'.
+	anchorCount = 8
+)
 
 // Guard is a bucket whose requests wait for the proof. It is safe for concurrent use.
 type Guard struct {
 	bucket   objectstore.Bucket
 	self     wire.Member
 	onChange func()
-	// The tasks of Run wait for these signals.
-	searchSignal, publishSignal chan struct{}
+	// signal wakes Run.
+	signal chan struct{}
 
 	mutex sync.Mutex
-	// members are the registered ones whose store has the same name, sorted by ID, and gateways those of them that are other gateways.
-	members, gateways []*wire.Member
-	// proven is closed while requests may pass.
-	proven chan struct{}
-	// prover is the gateway whose witness has a node's ID. The proof ends with its registration.
+	view  view
+	// access is closed while requests may pass.
+	access chan struct{}
+	// prover is the member that has given the last proof, or 0. A node's ends with that gateway's registration.
 	prover wire.MemberID
-	// searchStart is when gateways last changed.
+	// searchStart is when the members that can give a proof last changed.
 	searchStart time.Time
 	problem     error
+	// isFull reports that the witness does not fit into the store.
+	isFull bool
+}
+
+// view is what a Guard needs of the registered members.
+type view struct {
+	// others are the members besides the Guard's own that write a witness into a store of the same name, sorted by ID.
+	// gateways and anchors are among them.
+	others, gateways, anchors []*wire.Member
+	isRegistered, isAnchor    bool
+	// An outdated gateway has a store of the same name, and writes no witness.
+	hasGateway, hasGatewayWithStore, hasOutdatedGateway bool
+}
+
+func newView(self *wire.Member, all []*wire.Member) (v view) {
+	all = slices.SortedFunc(slices.Values(all), func(a, b *wire.Member) int { return cmp.Compare(a.ID, b.ID) })
+	nodeCount := 0
+	for _, member := range slices.CompactFunc(all, hasSameID) { // A gateway registers in each cell.
+		isSelf, isShared, hasWitness := member.ID == self.ID, member.Store == self.Store, member.Speaks(protocolVersion)
+		v.isRegistered = v.isRegistered || isSelf
+		if isGateway(member) {
+			v.hasGateway, v.hasGatewayWithStore = true, v.hasGatewayWithStore || member.Store != ""
+			v.hasOutdatedGateway = v.hasOutdatedGateway || isShared && !hasWitness
+		}
+		if !isShared || !hasWitness {
+			continue
+		}
+		isAnchor := !isGateway(member) && nodeCount < anchorCount
+		if isAnchor {
+			nodeCount++
+		}
+		switch {
+		case isSelf:
+			v.isAnchor = isAnchor
+			continue
+		case isGateway(member):
+			v.gateways = append(v.gateways, member)
+		case isAnchor:
+			v.anchors = append(v.anchors, member)
+		}
+		v.others = append(v.others, member)
+	}
+	return v
 }
 
 // New returns the Guard of bucket for self. onChange follows each change of GetProblem. The caller must call Run.
 func New(bucket objectstore.Bucket, self wire.Member, onChange func()) *Guard {
-	return &Guard{
-		bucket: bucket, self: self, onChange: onChange, proven: make(chan struct{}),
-		searchSignal: make(chan struct{}, 1), publishSignal: make(chan struct{}, 1),
-	}
+	return &Guard{bucket: bucket, self: self, onChange: onChange, access: make(chan struct{}), signal: make(chan struct{}, 1)}
 }
 
 // SetMembers takes the registered members.
-func (g *Guard) SetMembers(all []*wire.Member) {
-	members := slices.DeleteFunc(slices.Clone(all), func(member *wire.Member) bool { return member.Store != g.self.Store })
-	slices.SortFunc(members, func(a, b *wire.Member) int { return cmp.Compare(a.ID, b.ID) })
-	members = slices.CompactFunc(members, hasSameID) // A gateway registers in each cell.
-	gateways := slices.DeleteFunc(slices.Clone(members), func(member *wire.Member) bool { return !isGateway(member) || member.ID == g.self.ID })
-	isOutdated := func(member *wire.Member) bool { return !member.Speaks(protocolVersion) }
+func (g *Guard) SetMembers(members []*wire.Member) {
+	next := newView(&g.self, members)
 	g.changeState(func() {
-		if !slices.EqualFunc(gateways, g.gateways, hasSameID) {
-			g.searchStart, g.problem = time.Now(), nil
-			sendSignal(g.searchSignal)
+		if !slices.EqualFunc(g.listProvers(&next), g.listProvers(&g.view), hasSameID) {
+			g.searchStart = time.Now()
+			if !isGateway(&g.self) { // The new gateways may have its store. A refused gateway stays so until it has a proof.
+				g.problem = nil
+			}
 		}
-		g.members, g.gateways = members, gateways
-		needsNoProof := len(gateways) == 0 || isOutdated(&g.self) || slices.ContainsFunc(gateways, isOutdated)
-		switch {
-		case isGateway(&g.self): // Only a list with this gateway is certain to have all earlier ones.
-			g.setProven(g.isProven() || needsNoProof && hasMember(members, g.self.ID))
-		case len(gateways) > 0:
-			g.setProven(needsNoProof || hasMember(gateways, g.prover))
-		case slices.ContainsFunc(all, isGateway): // While the store is turned on or off, no gateway looks at any.
-			g.setProven(!slices.ContainsFunc(all, func(member *wire.Member) bool { return isGateway(member) && member.Store != "" }))
-		}
+		g.view = next
 	})
-	sendSignal(g.publishSignal)
+	select {
+	case g.signal <- struct{}{}:
+	default:
+	}
+}
+
+// listProvers returns the members of v whose witnesses can give the proof.
+func (g *Guard) listProvers(v *view) []*wire.Member {
+	if isGateway(&g.self) {
+		return slices.Concat(v.anchors, v.gateways)
+	}
+	return slices.Clone(v.gateways)
+}
+
+func (g *Guard) hasProof() bool {
+	return g.prover != 0 && (isGateway(&g.self) || hasMember(g.view.gateways, g.prover))
+}
+
+// permitsAccess also holds while nobody can give a proof.
+func (g *Guard) permitsAccess() bool {
+	switch v := &g.view; {
+	case g.hasProof() || v.hasOutdatedGateway || !g.self.Speaks(protocolVersion) && v.hasGateway:
+		return true
+	case isGateway(&g.self): // Only a list with this gateway is certain to have the nodes.
+		return g.problem == nil && (v.isRegistered && len(v.anchors) == 0 || g.isFull)
+	case !v.hasGateway: // A drain of all nodes still evicts its sessions.
+		return g.hasAccess() || g.prover != 0
+	default: // While the store is turned on or off, no gateway looks at any.
+		return !v.hasGatewayWithStore
+	}
 }
 
 func isGateway(member *wire.Member) bool { return member.Kind == wire.KindGateway }
@@ -83,18 +145,19 @@ func hasMember(members []*wire.Member, id wire.MemberID) bool {
 	return slices.ContainsFunc(members, func(member *wire.Member) bool { return member.ID == id })
 }
 
-func sendSignal(signal chan struct{}) {
-	select {
-	case signal <- struct{}{}:
-	default:
-	}
-}
-
-// changeState calls change under the lock.
+// changeState calls change under the lock, and applies the result.
 func (g *Guard) changeState(change func()) {
 	g.mutex.Lock()
 	hadProblem := g.problem != nil
 	change()
+	switch isPermitted := g.permitsAccess(); {
+	case isPermitted == g.hasAccess():
+	case isPermitted:
+		close(g.access)
+		g.problem = nil
+	default:
+		g.access = make(chan struct{})
+	}
 	hasChanged := hadProblem != (g.problem != nil)
 	g.mutex.Unlock()
 	if hasChanged {
@@ -102,24 +165,12 @@ func (g *Guard) changeState(change func()) {
 	}
 }
 
-func (g *Guard) isProven() bool {
+func (g *Guard) hasAccess() bool {
 	select {
-	case <-g.proven:
+	case <-g.access:
 		return true
 	default:
 		return false
-	}
-}
-
-func (g *Guard) setProven(isProven bool) {
-	switch {
-	case isProven == g.isProven():
-	case isProven:
-		close(g.proven)
-		g.problem = nil
-		sendSignal(g.publishSignal)
-	default:
-		g.proven = make(chan struct{})
 	}
 }
 
@@ -132,16 +183,16 @@ func (g *Guard) GetProblem() error {
 
 func (g *Guard) waitForProof(ctx context.Context) error {
 	g.mutex.Lock()
-	proven, problem := g.proven, g.problem
+	access, problem := g.access, g.problem
 	g.mutex.Unlock()
 	if problem != nil {
 		return problem
 	}
 	select {
-	case <-proven:
+	case <-access:
 		return nil
 	case <-ctx.Done():
-		return fmt.Errorf("wait for a gateway's write to appear in the store: %w", ctx.Err())
+		return fmt.Errorf("wait for another member to see this one's write in the store: %w", ctx.Err())
 	}
 }
 
