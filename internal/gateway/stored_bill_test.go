@@ -8,6 +8,8 @@ import (
 	"testing"
 
 	"github.com/caldera-inference/tandem/internal/gateway/gatewaytest"
+	"github.com/caldera-inference/tandem/internal/node/nodeconfig"
+	"github.com/caldera-inference/tandem/internal/protocol/wire"
 	"github.com/caldera-inference/tandem/internal/store/sessionstore"
 	"github.com/caldera-inference/tandem/internal/testtools/longtest"
 )
@@ -58,4 +60,25 @@ func TestStoredTurnOfLostNodesIsBilledOnce(t *testing.T) {
 	restartNodes() // These have billed their turn.
 	continueSession(104)
 	waitForBill(t, cluster, 3, 104)
+}
+
+func TestKeyedTurnOfUpgradeIsBilledOnceAfterItsLoss(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
+	t.Parallel()
+	cluster := gatewaytest.StartClusterWithStore(t, gatewaytest.NewStore(), 3, 0, func(config *nodeconfig.Config) {
+		config.Self.MaxProtocol = wire.KeyedBillProtocolVersion - 1
+	})
+	client := newKeyedClient(t, cluster.StartGateway(nil))
+	response := client.sendRequest("POST /v1/responses", `{"model":"fake","input":"Hi","max_output_tokens":3}`).expectStatus(http.StatusOK)
+	response.readBody()
+	cluster.CrashNodes("node-0", "node-1", "node-2")
+	gatewaytest.WaitUntil(t, "the session is deleted", func() bool {
+		deletion := client.sendRequest("DELETE /v1/sessions/"+response.Header.Get("Tandem-Session-Id"), "")
+		deletion.readBody()
+		return deletion.StatusCode != http.StatusServiceUnavailable
+	})
+	cluster.WaitForLog(`"msg":"usage","member":"gateway-0"`)
+	if bills := cluster.ListBilledTurns(); len(bills) != 1 {
+		t.Errorf("the bills are %+v, expected one", bills)
+	}
 }

@@ -66,6 +66,7 @@ func (h *Host) SetMembers(now clock.Monotonic, members []*wire.Member) {
 	n.Planner.SetPeers(selected)
 	n.Pacer.SetNodeCount(selected.NodeCount)
 	n.Hints.SetMembers(members)
+	n.Calls.SetMembers(members)
 	if hasTurnedOn := n.Storage.SetMembers(members); hasTurnedOn {
 		h.sessions.RequestSweep()
 	}

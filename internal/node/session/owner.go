@@ -134,6 +134,7 @@ func (o *owner) resumeEpoch() {
 // noteFailover follows the start of an epoch that has dropped failed, last heard at failedAt.
 func (o *owner) noteFailover(failed wire.MemberID, failedAt clock.Monotonic) {
 	o.mover.NoteFailover(failed)
+	o.claim.NoteOutage(o.session.node.Now.Monotonic.Sub(failedAt))
 	o.followers.StartRepair()
 	if o.session.log.IsStreaming() {
 		o.pausedAt = failedAt
@@ -232,11 +233,13 @@ func (o *owner) reconcileGateways() {
 		return
 	}
 	o.blockedSince = cmp.Or(o.blockedSince, n.Now.Running)
-	switch {
-	case !o.isBlocked():
-	case s.isSealed() || !o.mayRelease():
+	if !o.isBlocked() {
+		return
+	}
+	o.claim.NoteOutage(n.Now.Running.Sub(o.blockedSince))
+	if s.isSealed() || !o.mayRelease() {
 		o.redirectCalls()
-	default:
+	} else {
 		o.publisher.RedirectTurnCalls(n.Now.Monotonic, s.log.GetLastTurn().After)
 	}
 }

@@ -17,9 +17,6 @@ import (
 // In a session of the store, a turn is lost with its nodes until its end is stored. The owner therefore also
 // waits for that write (rule S1), and for the end of a deferral (rule B1). The followers wait for the owner's bill.
 
-// keyedIDProtocolVersion is the first whose nodes know wire.Turn.KeyedBillID.
-const keyedIDProtocolVersion = 6
-
 // getTurnState returns the wire.Checkpoint.Turn for the next Append.
 func (o *owner) getTurnState() wire.TurnState {
 	state := wire.TurnState{FirstUnbilledTurn: o.session.firstUnbilledTurn}
@@ -71,7 +68,7 @@ func (o *owner) reportCommittedUsage() {
 	}
 	if s.firstUnbilledTurn == 1 {
 		o.claim.SetUsesKeyedID(!slices.ContainsFunc(o.followers.ListFollowers(), func(follower *replica.Progress) bool {
-			return !s.node.Peers.Speaks(follower.ID, keyedIDProtocolVersion)
+			return !s.node.Peers.Speaks(follower.ID, wire.KeyedBillProtocolVersion)
 		}))
 	}
 	if state := o.getTurnState(); s.reportUsage(eventLimit, &state) {

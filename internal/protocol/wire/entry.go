@@ -80,6 +80,9 @@ type Done struct {
 	Refusal string
 }
 
+// KeyedBillProtocolVersion is the first whose nodes know Turn.KeyedBillID.
+const KeyedBillProtocolVersion = 6
+
 // Turn is the request that starts a turn. See Request for most of its fields.
 type Turn struct {
 	// Digest identifies the request, to tell a repetition from a conflict.
@@ -103,8 +106,9 @@ type Turn struct {
 	HasNonce bool `cbor:"130,keyasint,omitempty"`
 	// KeyedNonce is the result of Request.GetKeyedNonce.
 	KeyedNonce uint64 `cbor:"440,keyasint,omitempty"`
-	// KeyedBillID is set with KeyedNonce, and is equal in all turns of one idempotency key and input. It replaces the UID in their
-	// usage records, and a random seed, so that a tenant gets no other sample for that one bill.
+	// KeyedBillID is set with KeyedNonce if all nodes of the cell know it, and is equal in all turns of one idempotency key
+	// and input. It replaces the UID in their usage records, and a random seed, so that a tenant
+	// gets no other sample for that one bill.
 	KeyedBillID UID `cbor:"900,keyasint,omitempty"`
 	// CacheSalt and IsLogOnly are set only in a session's first turn.
 	CacheSalt CacheSalt `cbor:"450,keyasint,omitempty"`

@@ -365,3 +365,21 @@ func TestTurnLostBeforeItsEndIsStoredIsFree(t *testing.T) {
 		}
 	})
 }
+
+// TestTurnThatItsGatewayHasFailedIsFree delays a failover, a few tokens before the turn's end, beyond the gateway's timeout.
+func TestTurnThatItsGatewayHasFailedIsFree(t *testing.T) {
+	t.Parallel()
+	for _, getNode := range []func(*world) *node{getOwnerNode, getBuddyNode} {
+		runUsageScriptOnNodes(t, 4, func(w *world) {
+			call := w.startCall(wire.Request{Operation: wire.OperationCreate, Key: "key", Model: fake.Model, MaxTokens: 44, Lifetime: wire.LifetimeEphemeral})
+			call.isSlow, call.isRetrying = false, true
+			w.runFor(time.Second)
+			w.directory.faults = append(w.directory.faults, directoryFault{end: w.now + 12*time.Second})
+			w.crashNodes(getNode(w))
+			w.runFor(30 * time.Second)
+			if errorCount, records := w.counts["stream error session_unavailable"], w.listUsageRecords(); errorCount != 1 || len(records) > 0 {
+				w.failCheck("usage", "the stream has %d errors and the records %+v, expected one error and no record", errorCount, records)
+			}
+		})
+	}
+}

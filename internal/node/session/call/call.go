@@ -31,6 +31,8 @@ type Services struct {
 	QueueJob func(c *Call, job *RenderJob)
 	// IsUsageQueueFull reports that the node could not keep the usage record of a further turn.
 	IsUsageQueueFull bool
+	// usesKeyedIDs is set by SetMembers.
+	usesKeyedIDs bool
 
 	replies replyLedger
 }

@@ -17,7 +17,8 @@ type RenderJob struct {
 
 	// call is the job's own copy of the Call, or nil for a probe of the tokenizer.
 	call *Call
-	// randomSeed, memoryLimit and contextLimit are what Call.BuildTurn needs of the node's changing state.
+	// usesKeyedIDs, randomSeed, memoryLimit and contextLimit are what Call.BuildTurn needs of the node's changing state.
+	usesKeyedIDs bool
 	randomSeed   uint64
 	memoryLimit  int64
 	contextLimit int
@@ -47,7 +48,7 @@ func (c *Call) RenderNextTurn(log *sessionlog.Log) { c.queueJob(log.GetModel(), 
 func (c *Call) queueJob(model string, log *sessionlog.Log) {
 	job := &RenderJob{Model: model, Request: c.Request, call: new(*c), memoryLimit: c.services.Ledger.GetMemoryLimit(), log: log}
 	job.contextLimit = cmp.Or(c.services.Ledger.GetContextLimit(), c.services.Settings.MaxContextTokens)
-	job.call.rendered = job
+	job.call.rendered, job.usesKeyedIDs = job, c.services.usesKeyedIDs
 	if c.needsRandomSeed() {
 		job.randomSeed = c.services.Random.Uint64()
 	}

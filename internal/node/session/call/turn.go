@@ -88,7 +88,7 @@ func (c *Call) BuildTurn(log *sessionlog.Log) (*wire.Turn, wire.Reply) {
 		return nil, refusal
 	}
 	turn.Context.Suffix = wire.EncodeTokens(input)
-	if turn.KeyedNonce != 0 {
+	if turn.KeyedNonce != 0 && c.rendered.usesKeyedIDs {
 		if turn.KeyedBillID = deriveKeyedBillID(request, turn); c.needsRandomSeed() {
 			turn.Seed = uint64(turn.KeyedBillID)
 		}

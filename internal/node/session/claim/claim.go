@@ -72,6 +72,8 @@ type Tracker struct {
 	state     state
 	// isWithheld reports that the client has received no token, and has not left.
 	isWithheld bool
+	// awaitsReader is set by NoteOutage.
+	awaitsReader bool
 	// isDeferred, waivedTurn and usesKeyedID are those of wire.TurnState. isKeyed reports that a deferred turn has an idempotency key.
 	isDeferred, isKeyed, usesKeyedID bool
 	waivedTurn                       uint32
@@ -150,11 +152,17 @@ func (t *Tracker) IsClaimed() bool { return t.state == stateClaimed || t.state =
 func (t *Tracker) IsPending() bool { return t.state == statePending }
 
 // MayGenerate reports whether the running turn may get further tokens.
-func (t *Tracker) MayGenerate() bool { return t.state == stateClaimed }
+func (t *Tracker) MayGenerate() bool { return t.state == stateClaimed && !t.awaitsReader }
+
+// NoteOutage must accompany the end of all readers, which have got nothing for duration. If their gateway may have
+// failed its request meanwhile, a turn that cannot be resumed waits for it, or it could end and be billed first.
+func (t *Tracker) NoteOutage(duration time.Duration) {
+	t.awaitsReader = t.awaitsReader || (duration >= unclaimedTimeout && t.log.IsRunning() && !t.isResumable())
+}
 
 // NoteAcceptance follows a successful request for the events of the running turn.
 func (t *Tracker) NoteAcceptance(now clock.Running, gateway wire.MemberID, request *wire.Request) {
-	t.readAt, t.presentAt = now, now
+	t.readAt, t.presentAt, t.awaitsReader = now, now, false
 	// Only the request that has created the session has a permit.
 	isNewTurn := t.turnIndex != t.log.CountTurns()-1 || request.Permit.Number != 0
 	t.turnIndex = t.log.CountTurns() - 1
