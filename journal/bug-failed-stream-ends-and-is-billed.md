@@ -8,6 +8,8 @@
 
 **Fix.** After an outage of 5 s, which is below the gateway's timeout, a turn that cannot be resumed generates only once its reader has returned.
 
+**Still open.** If a follower fails instead, the owner can append the last few tokens and `done` before it seals, and the failover commits them. Deferring the bill of each stream would cover that, but a crash of its gateway at the end would then make a received answer free.
+
 **Cost.** One round trip after such an outage.
 
-**Test.** `TestTurnThatItsGatewayHasFailedIsFree`.
+**Tests.** `TestTurnThatItsGatewayHasFailedIsFree`, and `TestFailedStreamThatEndsWithoutItsBuddyIsFree`, which is expected to fail.

@@ -22,8 +22,9 @@ The state is two fields of the checkpoint, in a slot that 5be62f35 skips. No log
 
 - **A flag in the erase entry as the waiver.** Finished choices and summaries would stay unerased until their request ends, and hold the tenant's `context-bytes`. So an erase can keep the bill deferred, and the gateway renews that each second.
 - **Erasing each unstreamed response whose client disconnects.** A tenant can derive the ID of a chain's next response and read it. The owner erases it only if nobody has.
+- **Keeping an erased turn's log until its bill is settled.** A model-run check sent `n: 48` with an image of 4 MiB to nodes of 256 MiB. The finished choices filled them, uncharged, and the request and another tenant got 503. A node that needs the memory now bills such a turn and drops it (`TestFinishedChoicesPinNoMemory`).
 - **Counting the deferral from the session's last use.** An eviction moves that time back, so a tenant could have made its choices free by filling the memory.
 
 ## Cost
 
-An unstreamed answer without a key, a background response and a response in a conversation wait for one more commit on the session's nodes. For an unstored turn that is the erase, which used to follow the answer. The log of a finished choice stays in memory until its request ends. A gateway that crashes between the settlement and its write leaves a bill without an answer, which no protocol can exclude.
+An unstreamed answer without a key, a background response and a response in a conversation wait for one more commit on the session's nodes. For an unstored turn that is the erase, which used to follow the answer. A finished choice that a full node has dropped stays billed if its request fails. A gateway that crashes between the settlement and its write leaves a bill without an answer, which no protocol can exclude.

@@ -256,3 +256,19 @@ func TestEndOfCachedSessionSparesLaterRequest(t *testing.T) {
 		})
 	}
 }
+
+// TestFinishedChoicesPinNoMemory has choices whose logs together exceed the memory of the nodes.
+func TestFinishedChoicesPinNoMemory(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
+	t.Parallel()
+	cluster := gatewaytest.StartCluster(t, 3, 0, func(config *nodeconfig.Config) { config.MemoryBytes = 16 << 20 })
+	member := cluster.StartGateway(func(config *gateway.Config) {
+		config.APIKeysPath, config.QueueTimeout = gatewaytest.WriteKeyFile(t, "acme streams=1"), 30*time.Second
+	})
+	client := newClient(t, member).withHeader("X-Api-Key", gatewaytest.GetAPIKey("acme"))
+	body := fmt.Sprintf(`{"model":"fake","prompt":%q,"max_tokens":1,"n":64}`, strings.Repeat("word", 100_000))
+	if result := client.sendRequest("POST /v1/completions", body).expectStatus(http.StatusOK).readBody(); !strings.Contains(result, `"index":63`) {
+		t.Fatalf("the response is %.300s, expected 64 choices", result)
+	}
+	waitForBill(t, cluster, 64, 64)
+}

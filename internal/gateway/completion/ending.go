@@ -128,7 +128,9 @@ func (t *Turn) releaseContext() {
 			case <-ctx.Done():
 				return
 			case <-ticks:
-				_, _ = t.service.Call(ctx, t.ID.Owner, operation)
+				if _, err := t.service.Call(ctx, t.ID.Owner, operation); err != nil && !err.Retryable {
+					return
+				}
 			}
 		}
 	}()

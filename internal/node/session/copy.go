@@ -137,6 +137,9 @@ func (s *Session) HandleEviction(eviction memory.Eviction) {
 			s.owner.isEvictionDue = true
 		}
 	case memory.EvictionCache:
+		if s.owner != nil && s.owner.claim.IsBillDeferred() { // No quota covers an erased turn, so it must not pin its log.
+			s.owner.claim.SettleBill()
+		}
 		if s.log.GetLastTurn().IsErased { // The gateway of an earlier turn may still need its events.
 			s.readerDeadline = max(s.readerDeadline, s.usedAt.Add(getReaderTimeout(s.node.Settings)))
 		}
