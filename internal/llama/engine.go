@@ -85,7 +85,7 @@ func Open(config Config) (*Engine, error) {
 		context:  modelContext,
 		renderer: renderer,
 		formats:  formats,
-		turns:    turn.NewFactory(tokens, template),
+		turns:    turn.NewFactory(tokens, template).WithForeignCall(renderer.FindForeignCall()),
 		commands: queue.New[engine.Command](),
 	}, nil
 }

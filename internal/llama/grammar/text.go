@@ -65,3 +65,33 @@ func (g *Grammar) TextUntil(tag string, next Expression, isTagOptional bool) Exp
 	}
 	return states[0]
 }
+
+// ReplaceRests matches expression, except that rests decides what follows each of its keys. It
+// splits characters into their bytes, so FormatGBNF cannot write its result.
+func (g *Grammar) ReplaceRests(expression Expression, rests map[string]Expression) Expression {
+	if rest, isComplete := rests[""]; isComplete {
+		return rest
+	}
+	if len(rests) == 0 {
+		return expression
+	}
+	result := g.Lazy(func() Expression {
+		var suffixes [256]map[string]Expression
+		for prefix, rest := range rests {
+			if suffixes[prefix[0]] == nil {
+				suffixes[prefix[0]] = map[string]Expression{}
+			}
+			suffixes[prefix[0]][prefix[1:]] = rest
+		}
+		var options []Expression
+		for value := range suffixes {
+			rest := g.ReplaceRests(g.getDerivative(expression, byte(value)), suffixes[value])
+			options = append(options, g.pair(g.ByteRange(byte(value), byte(value)), rest))
+		}
+		return g.Choice(options...)
+	})
+	if g.MatchesEmpty(expression) {
+		return g.Optional(result)
+	}
+	return result
+}

@@ -40,14 +40,41 @@ const (
 type Format struct {
 	Parameters engine.Parameters
 	Reasoning  Reasoning
+	// ForeignCall is a second way to start the first call, at the start of the turn.
+	ForeignCall vocabulary.ForeignCall
 }
 
-func (f Format) allowsCalls() bool {
+// AllowsCalls reports whether the turn may have tool calls.
+func (f Format) AllowsCalls() bool {
 	return len(f.Parameters.Tools) > 0 && f.Parameters.ToolChoice != engine.ToolChoiceNone
 }
 
 // IsFreeText reports whether the answer may be any text.
-func (f Format) IsFreeText() bool { return !f.allowsCalls() && len(f.Parameters.Schema) == 0 }
+func (f Format) IsFreeText() bool { return !f.AllowsCalls() && len(f.Parameters.Schema) == 0 }
+
+// MayStartWithText reports whether the answer need not be a document or a call.
+func (f Format) MayStartWithText() bool {
+	return len(f.Parameters.Schema) == 0 && f.Parameters.ToolChoice != engine.ToolChoiceRequired
+}
+
+// listTools returns the tools that may be called.
+func (f Format) listTools() []engine.Tool {
+	return slices.DeleteFunc(slices.Clone(f.Parameters.Tools), func(tool engine.Tool) bool {
+		return !f.AllowsCalls() || len(f.Parameters.AllowedTools) > 0 && !slices.Contains(f.Parameters.AllowedTools, tool.Name)
+	})
+}
+
+// listForeignHeaders maps each text that starts a foreign call, up to its arguments, to the name of its tool.
+func (f Format) listForeignHeaders() map[string]string {
+	if f.ForeignCall.BeforeName == "" || f.ForeignCall.BeforeArguments == "" || !f.MayStartWithText() || f.Reasoning == ReasoningStarted {
+		return nil
+	}
+	names := map[string]string{}
+	for _, tool := range f.listTools() {
+		names[f.ForeignCall.BeforeName+tool.Name+f.ForeignCall.BeforeArguments] = tool.Name
+	}
+	return names
+}
 
 // Constraint tracks the output of a turn against its Format.
 type Constraint struct {
@@ -62,6 +89,11 @@ func NewConstraint(ctx context.Context, format Format) (*Constraint, error) {
 	rules.SetBudget(ctx, maxCompileSteps)
 	answer, err := compileAnswer(rules, format)
 	reasoning := rules.TextUntil(vocabulary.ReasoningEnd, rules.Sequence(rules.Repeat(rules.Literal("\n"), 0, 2), answer), false)
+	foreignCalls := map[string]grammar.Expression{}
+	for header, name := range format.listForeignHeaders() {
+		foreignCalls[header] = rules.Consume(answer, vocabulary.CallStart+vocabulary.BeforeName+name+vocabulary.BeforeArguments)
+	}
+	answer = rules.ReplaceRests(answer, foreignCalls)
 	starts := map[Reasoning]grammar.Expression{
 		ReasoningAbsent:   answer,
 		ReasoningOptional: rules.Choice(answer, rules.Sequence(rules.Literal(vocabulary.ReasoningStart), reasoning)),
@@ -120,7 +152,7 @@ func (c *Constraint) AddText(text string) {
 }
 
 func compileAnswer(rules *grammar.Grammar, format Format) (grammar.Expression, error) {
-	if format.IsFreeText() && format.Parameters.ToolChoice != engine.ToolChoiceRequired {
+	if format.MayStartWithText() && !format.AllowsCalls() {
 		return rules.Repeat(rules.ByteRange(0, 0xff), 0, grammar.Unbounded), nil
 	}
 	schemas := schema.NewCompiler(rules)
@@ -148,15 +180,11 @@ func compileAnswer(rules *grammar.Grammar, format Format) (grammar.Expression, e
 
 // compileCalls matches the tool calls of a turn, without the first vocabulary.CallStart.
 func compileCalls(rules *grammar.Grammar, schemas schema.Compiler, format Format) (grammar.Expression, error) {
-	if !format.allowsCalls() {
+	if !format.AllowsCalls() {
 		return grammar.Nothing, nil
 	}
-	allowedNames := format.Parameters.AllowedTools
 	var options []grammar.Expression
-	for _, tool := range format.Parameters.Tools {
-		if len(allowedNames) > 0 && !slices.Contains(allowedNames, tool.Name) {
-			continue
-		}
+	for _, tool := range format.listTools() {
 		if strings.ContainsAny(tool.Name, `"\`) || len(tool.Name) > maxToolNameSize {
 			return grammar.Nothing, fmt.Errorf("the tool name %.80q has a quote, a backslash or more than %d bytes", tool.Name, maxToolNameSize)
 		}

@@ -1,6 +1,7 @@
 package output
 
 import (
+	"maps"
 	"strings"
 	"unicode/utf8"
 
@@ -37,14 +38,17 @@ type Parser struct {
 	skipsLineBreaks bool
 	arguments       valueScanner
 	hasCall         bool
+	// foreignHeaders holds those results of Format.listForeignHeaders that start with the whole output.
+	foreignHeaders map[string]string
 }
 
 // NewParser returns a parser at the start of a turn.
 func NewParser(format Format) *Parser {
 	sections := [...]section{ReasoningAbsent: sectionText, ReasoningOptional: sectionStart, ReasoningStarted: sectionReasoning}
 	return &Parser{
-		allowsCalls: format.allowsCalls(), hasSchema: len(format.Parameters.Schema) > 0,
+		allowsCalls: format.AllowsCalls(), hasSchema: len(format.Parameters.Schema) > 0,
 		requiresCall: format.Parameters.ToolChoice == engine.ToolChoiceRequired, section: sections[format.Reasoning],
+		foreignHeaders: format.listForeignHeaders(),
 	}
 }
 
@@ -115,10 +119,7 @@ func (p *Parser) parseCharacter(character rune, event *engine.Event) {
 		p.scanText(event)
 	case sectionCallName:
 		if header, isComplete := strings.CutSuffix(p.pending, vocabulary.BeforeArguments); isComplete {
-			name := strings.TrimPrefix(header, vocabulary.BeforeName)
-			event.Deltas = append(event.Deltas, engine.Delta{Kind: engine.DeltaToolName, Text: []byte(name)})
-			p.hasCall = true
-			p.enterSection(sectionCallArguments)
+			p.startCall(strings.TrimPrefix(header, vocabulary.BeforeName), event)
 		}
 	case sectionCallArguments:
 		p.releasePending(len(p.pending), event)
@@ -129,12 +130,24 @@ func (p *Parser) parseCharacter(character rune, event *engine.Event) {
 	}
 }
 
+func (p *Parser) startCall(name string, event *engine.Event) {
+	event.Deltas = append(event.Deltas, engine.Delta{Kind: engine.DeltaToolName, Text: []byte(name)})
+	p.hasCall = true
+	p.enterSection(sectionCallArguments)
+}
+
 func (p *Parser) enterSection(next section) {
-	p.section = next
-	p.pending = ""
+	p.section, p.pending, p.foreignHeaders = next, "", nil
 }
 
 func (p *Parser) scanText(event *engine.Event) {
+	maps.DeleteFunc(p.foreignHeaders, func(header, _ string) bool { return !isStartOfTag(p.pending, header) })
+	if len(p.foreignHeaders) > 0 {
+		if name, isComplete := p.foreignHeaders[p.pending]; isComplete {
+			p.startCall(name, event)
+		}
+		return
+	}
 	if p.hasSchema && p.section == sectionText && !isStartOfTag(p.pending, vocabulary.CallStart) {
 		// A string in the document can contain the tag.
 		p.allowsCalls = false

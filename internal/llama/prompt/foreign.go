@@ -53,6 +53,36 @@ func (r *Renderer) findAnswerHeader() string {
 	return strings.TrimSpace(strings.NewReplacer(vocabulary.ReasoningStart, "", vocabulary.ReasoningEnd, "").Replace(header))
 }
 
+// FindForeignCall reads from the template how the model starts a call, unless it does so with vocabulary.CallStart.
+func (r *Renderer) FindForeignCall() vocabulary.ForeignCall {
+	if r.templateError != nil {
+		return vocabulary.ForeignCall{}
+	}
+	const name, argument = "probe_tool", "probe_argument"
+	renderAnswer := func(answer message) string {
+		answer.Role = engine.RoleAssistant
+		// After an error the text is empty.
+		text, _ := r.template.renderMessages([]message{{Role: engine.RoleUser, Text: "probe question"}, answer},
+			engine.Parameters{Tools: []engine.Tool{{Name: name, Parameters: []byte(`{"type":"object","properties":{}}`)}}}, time.Time{})
+		return unescaper.Replace(text)
+	}
+	header, _, hasAnswer := strings.Cut(renderAnswer(message{Text: "probe answer"}), "probe answer")
+	call := renderAnswer(message{ToolCalls: []engine.ToolCall{{ID: "probecall", Name: name, Arguments: `{"` + argument + `": 1}`}}})
+	call, hasHeader := strings.CutPrefix(call, strings.TrimRight(header, " \n"))
+	beforeName, afterName, hasName := strings.Cut(strings.TrimLeft(call, " \n"), name)
+	beforeArguments, _, hasArgument := strings.Cut(afterName, argument)
+	if !hasAnswer || !hasHeader || !hasName || !hasArgument || strings.Contains(beforeName, vocabulary.CallStart) {
+		return vocabulary.ForeignCall{}
+	}
+	for id, token := range r.tokenizer.vocabulary.Tokens {
+		if token.IsControl && !token.IsEnd && token.Text != "" && strings.HasPrefix(beforeName, token.Text) {
+			return vocabulary.ForeignCall{ControlToken: new(uint32(id))}
+		}
+	}
+	beforeArguments, _, _ = strings.Cut(beforeArguments, "{")
+	return vocabulary.ForeignCall{BeforeName: beforeName, BeforeArguments: beforeArguments}
+}
+
 // CheckInput returns an engine.ErrInvalidInput if a foreign format could reach the client as the text of the answer.
 func (f ForeignFormats) CheckInput(input engine.Input) error {
 	switch parameters := input.Parameters; {

@@ -20,6 +20,9 @@ import (
 
 var tags = []string{vocabulary.ReasoningStart, vocabulary.ReasoningEnd, vocabulary.CallStart, vocabulary.CallEnd}
 
+// maxSuffixTokens tokens at the end of a prompt hold the header of its answer.
+const maxSuffixTokens = 16
+
 var errUnspellable = fmt.Errorf("%w: no token of the model's vocabulary continues the JSON schema", engine.ErrInvalidInput)
 
 // Factory makes the turns of one model. It is safe for concurrent use.
@@ -27,7 +30,9 @@ type Factory struct {
 	vocabulary *vocabulary.Vocabulary
 	// visibleTexts holds what each token adds to the output.
 	visibleTexts []string
-	hasReasoning bool
+	// hasReasoning reports that the template mentions reasoning, and isRaw that its tags are always text.
+	hasReasoning, isRaw bool
+	foreignCall         vocabulary.ForeignCall
 }
 
 // NewFactory returns the factory for a model with tokens and the chat template source.
@@ -43,7 +48,14 @@ func NewFactory(tokens *vocabulary.Vocabulary, source string) *Factory {
 
 // WithoutReasoning returns a factory whose turns leave reasoning and its tags in the text.
 func (f *Factory) WithoutReasoning() *Factory {
-	return &Factory{vocabulary: f.vocabulary, visibleTexts: f.visibleTexts}
+	return &Factory{vocabulary: f.vocabulary, visibleTexts: f.visibleTexts, isRaw: true}
+}
+
+// WithForeignCall returns a factory whose turns may also start a tool call as call describes. They have no GBNF.
+func (f *Factory) WithForeignCall(call vocabulary.ForeignCall) *Factory {
+	result := *f
+	result.foreignCall = call
+	return &result
 }
 
 // Turn generates the tokens that follow one prompt.
@@ -63,6 +75,8 @@ type Turn struct {
 	stopTokens     []uint32
 	ignoresEOS     bool
 	logprobCount   *int
+	// callToken, unless nil, is a control token that stands for vocabulary.CallStart.
+	callToken *uint32
 }
 
 // CheckTokens returns an error unless the model has all of tokens.
@@ -83,7 +97,10 @@ func (f *Factory) NewTurn(ctx context.Context, parameters engine.Parameters, see
 	if err != nil {
 		return nil, err
 	}
-	format := output.Format{Parameters: parameters, Reasoning: f.getReasoning(prompt)}
+	format := output.Format{Parameters: parameters, Reasoning: f.getReasoning(prompt), ForeignCall: f.foreignCall}
+	if !f.hasReasoning && !f.isRaw && format.MayStartWithText() && f.isTagUnrequested(prompt) {
+		format.Reasoning = output.ReasoningOptional
+	}
 	constraint, err := output.NewConstraint(ctx, format)
 	if err != nil {
 		return nil, err
@@ -92,7 +109,10 @@ func (f *Factory) NewTurn(ctx context.Context, parameters engine.Parameters, see
 	turn.isFreeText = format.IsFreeText()
 	turn.minEndPosition, turn.stopTokens = len(prompt)+parameters.MinTokens, parameters.StopTokens
 	turn.ignoresEOS, turn.logprobCount = parameters.IgnoresEOS, parameters.Logprobs
-	if len(parameters.Schema) == 0 && parameters.ToolChoice != engine.ToolChoiceRequired {
+	if format.AllowsCalls() {
+		turn.callToken = f.foreignCall.ControlToken
+	}
+	if format.MayStartWithText() {
 		turn.parser.ContinueCharacter(f.vocabulary.Decode(prompt[max(len(prompt)-utf8.UTFMax, 0):]))
 	}
 	for _, token := range generated {
@@ -106,7 +126,6 @@ func (f *Factory) NewTurn(ctx context.Context, parameters engine.Parameters, see
 
 // getReasoning reads from the end of prompt whether the template has started or skipped the reasoning.
 func (f *Factory) getReasoning(prompt []uint32) output.Reasoning {
-	const maxSuffixTokens = 16
 	suffix := strings.TrimSpace(f.vocabulary.Decode(prompt[max(len(prompt)-maxSuffixTokens, 0):]))
 	switch {
 	case !f.hasReasoning || strings.HasSuffix(suffix, vocabulary.ReasoningEnd):
@@ -116,6 +135,18 @@ func (f *Factory) getReasoning(prompt []uint32) output.Reasoning {
 	default:
 		return output.ReasoningOptional
 	}
+}
+
+// isTagUnrequested reports whether prompt ends with the header of an answer, and has vocabulary.ReasoningStart
+// only at the start of earlier answers. A model that starts with that tag then does so because it reasons.
+func (f *Factory) isTagUnrequested(prompt []uint32) bool {
+	for index := len(prompt) - 1; index > max(len(prompt)-maxSuffixTokens, 0); index-- {
+		if f.vocabulary.Tokens[prompt[index]].IsControl {
+			text, header := f.vocabulary.Decode(prompt), f.vocabulary.Decode(prompt[index:])
+			return strings.Count(text, vocabulary.ReasoningStart) == strings.Count(text, header+vocabulary.ReasoningStart)
+		}
+	}
+	return false
 }
 
 // IsFinished reports whether the model has ended the turn.
@@ -183,15 +214,23 @@ func (t *Turn) allowsToken(token uint32) bool {
 	if (t.factory.vocabulary.Tokens[token].IsEnd || t.isEnd(token)) && t.constraint.AllowsEnd() {
 		return true
 	}
-	text := t.factory.visibleTexts[token]
+	text := t.getText(token)
 	return text != "" && t.constraint.AllowsText(text)
+}
+
+// getText returns what token adds to the output.
+func (t *Turn) getText(token uint32) string {
+	if t.callToken != nil && token == *t.callToken {
+		return vocabulary.CallStart
+	}
+	return t.factory.visibleTexts[token]
 }
 
 func (t *Turn) addToken(token uint32) (*engine.Event, error) {
 	if t.isEnd(token) {
 		return t.addText(token, "", true)
 	}
-	return t.addText(token, t.factory.visibleTexts[token], false)
+	return t.addText(token, t.getText(token), false)
 }
 
 func (t *Turn) addText(token uint32, text string, isEnd bool) (*engine.Event, error) {

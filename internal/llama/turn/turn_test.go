@@ -54,9 +54,13 @@ func joinEvents(t *testing.T, events []*engine.Event) answer {
 // generateEvents runs a turn on getLogits. It checks each event against a new turn
 // that has been given only the earlier tokens.
 func generateEvents(t *testing.T, parameters engine.Parameters, prompt string, getLogits func(written string) []float32) []*engine.Event {
+	return generateWithFactory(t, factory, parameters, tokens.Tokenize(prompt), getLogits)
+}
+
+func generateWithFactory(t *testing.T, factory *Factory, parameters engine.Parameters, prompt []uint32, getLogits func(written string) []float32) []*engine.Event {
 	var generated []uint32
 	newTurn := func() *Turn {
-		turn, err := factory.NewTurn(t.Context(), parameters, 7, 0, tokens.Tokenize(prompt), generated)
+		turn, err := factory.NewTurn(t.Context(), parameters, 7, 0, prompt, generated)
 		if err != nil {
 			t.Fatal(err)
 		}

@@ -18,6 +18,14 @@ const (
 	AfterArguments  = "}\n"
 )
 
+// ForeignCall describes how a model that was trained on another format starts a tool call. Its zero value describes none.
+type ForeignCall struct {
+	// ControlToken, unless nil, starts a call.
+	ControlToken *uint32
+	// Otherwise a call starts with BeforeName, the name and BeforeArguments, unless these are empty.
+	BeforeName, BeforeArguments string
+}
+
 // Token is an entry of a Vocabulary.
 type Token struct {
 	// Text may start or end inside a UTF-8 character.
