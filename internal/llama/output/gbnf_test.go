@@ -157,6 +157,20 @@ func TestGBNFOfManyStatesIsExactForTheNextToken(t *testing.T) {
 	}
 }
 
+func TestLargeEnumOfNumbersHasAGBNF(t *testing.T) {
+	var values []string
+	for index := range 5000 {
+		values = append(values, fmt.Sprintf("%d.5", index))
+	}
+	constraint, err := NewConstraint(t.Context(), Format{Parameters: engine.Parameters{Schema: json.RawMessage(`{"enum":[` + strings.Join(values, ",") + `]}`)}})
+	if err == nil {
+		_, err = constraint.FormatGBNF(t.Context())
+	}
+	if err != nil {
+		t.Error(err)
+	}
+}
+
 func TestHugeGBNFIsRefused(t *testing.T) {
 	constraint, err := NewConstraint(t.Context(), Format{Parameters: engine.Parameters{Schema: json.RawMessage(`{"type":"integer","multipleOf":1234567}`)}})
 	if err != nil {

@@ -3,6 +3,7 @@ package schema
 import (
 	"encoding/json"
 	"slices"
+	"strconv"
 	"strings"
 
 	"github.com/caldera-inference/tandem/internal/llama/grammar"
@@ -41,7 +42,7 @@ func (c *compiler) compileLiteral(value any, allowsDecimals bool) expression {
 		if !allowsDecimals {
 			return c.Literal(value.String())
 		}
-		return c.Choice(c.Literal(value.String()), c.compileConstant(value))
+		return c.compileConstant(value)
 	case []any:
 		var parts []expression
 		for _, item := range value {
@@ -57,6 +58,29 @@ func (c *compiler) compileLiteral(value any, allowsDecimals bool) expression {
 	default:
 		return c.Literal(encodeValue(value))
 	}
+}
+
+// compileConstant matches number with and without an exponent and trailing zeros.
+func (s *syntax) compileConstant(number json.Number) expression {
+	compilePadded := func(text string) expression {
+		zeros := s.Repeat(s.Literal("0"), 1, maxFractionDigits)
+		if strings.Contains(text, ".") {
+			return s.Sequence(s.Literal(text), s.Optional(zeros))
+		}
+		return s.Sequence(s.Literal(text), s.Optional(s.Literal("."), zeros))
+	}
+	value, err := number.Float64()
+	if err != nil || convertFloat(value).Cmp(parseNumber(number)) != 0 { // No float64 has its value.
+		return s.Literal(number.String())
+	}
+	plain := strconv.FormatFloat(value, 'f', -1, 64)
+	mantissa, digits, _ := strings.Cut(strconv.FormatFloat(value, 'e', -1, 64), "e")
+	exponent, _ := strconv.Atoi(digits)
+	spellings := s.Choice(compilePadded(plain), s.Sequence(compilePadded(mantissa), s.compileExponent(exponent, exponent)))
+	if number.String() == plain {
+		return spellings
+	}
+	return s.Choice(spellings, s.Literal(number.String()))
 }
 
 // compileStringRest matches text and a closing quote.

@@ -103,11 +103,6 @@ func (s *syntax) compileNumber(schema object, isInteger bool) expression {
 	return s.compileRange(numbers)
 }
 
-// compileConstant matches the spellings of number.
-func (s *syntax) compileConstant(number json.Number) expression {
-	return s.compileRange(numberRange{low: parseNumber(number), high: parseNumber(number)})
-}
-
 func (s *syntax) compileRange(numbers numberRange) expression {
 	return compileCached(s.numbers, fmt.Sprint(numbers.low, numbers.high, numbers.multiple, numbers.isInteger), func() expression {
 		negated := numbers
@@ -160,6 +155,10 @@ func (s *syntax) compileUnsigned(numbers numberRange) expression {
 }
 
 func (s *syntax) compileExponent(first, last int) expression {
+	return compileCached(s.numbers, fmt.Sprint("exponent", first, last), func() expression { return s.buildExponent(first, last) })
+}
+
+func (s *syntax) buildExponent(first, last int) expression {
 	compileSigned := func(sign expression, low, high int) expression {
 		digits := s.newMagnitudes(numberRange{low: big.NewRat(int64(low), 1), high: big.NewRat(int64(high), 1), isInteger: true}, 0).compileAll()
 		return s.Sequence(sign, s.Repeat(s.Literal("0"), 0, 2), digits)
