@@ -2,6 +2,7 @@ package openai_test
 
 import (
 	"encoding/json"
+	"fmt"
 	"strings"
 	"testing"
 
@@ -15,6 +16,7 @@ func TestContinuations(t *testing.T) {
 		"unstored request":      checkUnstoredContinuation,
 		"short branch":          checkShortBranch,
 		"seed of another model": checkSeedOfAnotherModel,
+		"reported seed":         checkReportedSeed,
 	} {
 		t.Run(name, func(t *testing.T) { check(t, testClient{t: t, url: url}) })
 	}
@@ -42,6 +44,21 @@ func checkShortBranch(t *testing.T, client testClient) {
 	usage := client.createResponse(formatPrevious(sibling.ID)).readResult(200).Usage
 	if usage.Details.CachedTokens < 1000 {
 		t.Errorf("cached_tokens is %d of %d, expected the sibling's 1000 output tokens among them", usage.Details.CachedTokens, usage.InputTokens)
+	}
+}
+
+// JavaScript decodes each number as a float64.
+func checkReportedSeed(t *testing.T, client testClient) {
+	for range 3 {
+		var first struct {
+			result
+			Seed float64
+		}
+		if err := json.Unmarshal([]byte(client.createResponse(`"model":"fake-agent"`).readBody()), &first); err != nil {
+			t.Fatal(err)
+		}
+		repeated := client.createResponse(fmt.Sprintf(`"model":"fake-agent","seed":%.0f`, first.Seed)).readResult(200)
+		expectEqual(t, "text with the reported seed", repeated.getText(), first.getText())
 	}
 }
 

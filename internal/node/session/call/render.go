@@ -50,7 +50,7 @@ func (c *Call) queueJob(model string, log *sessionlog.Log) {
 	job.contextLimit = cmp.Or(c.services.Ledger.GetContextLimit(), c.services.Settings.MaxContextTokens)
 	job.call.rendered, job.usesKeyedIDs = job, c.services.usesKeyedIDs
 	if c.needsRandomSeed() {
-		job.randomSeed = c.services.Random.Uint64()
+		job.randomSeed = c.services.Random.Uint64() >> 11 // Responses report it, and JavaScript keeps 53 bits.
 	}
 	c.services.QueueJob(c, job)
 }
