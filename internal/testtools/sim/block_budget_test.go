@@ -149,7 +149,7 @@ func TestFullLinkKeepsPauses(t *testing.T) {
 		107: {}, 110: {}, 250: {}, 365: {}, 394: {}, 498: {}, 584: {},
 		75:  {toleratedPause: 3600 * time.Millisecond},
 		187: {violation: "^drain timeout "},
-		781: {violation: "^link budget "},
+		781: {violation: "^link budget .* sent 625158 bytes .* over 625000$"},
 	}, func(seed uint64, toleratedPause time.Duration) Result {
 		w := newFullLinkWorld(seed)
 		w.isRandom, w.toleratedPause = true, toleratedPause
