@@ -6,6 +6,8 @@
 
 **Cause.** The router may continue any cached session, and a delete or a cancel applied to whichever turn ran there.
 
-**Fix.** While the only turn of such a session belongs to a request that has not been answered, a delete or a cancel gets 404, and the turn runs on. A stream has told its client the session's ID, so a delete still ends it, but with a retryable error if the router has selected that session.
+**Fix.** While the only turn of such a session belongs to a request that is too recent to have sent its headers, a tenant's delete or cancel gets 404, and the turn runs on. A stream has told its client the session's ID, so a delete still ends it, but with a retryable error if the router has selected that session.
 
-**Test.** `TestEndOfCachedSessionSparesLaterRequest`.
+**What failed.** The first fix spared the turn until its answer. A model-run check showed that neither a client with the headers of a slow request nor an operator could then end it.
+
+**Tests.** `TestEndOfCachedSessionSparesLaterRequest` and `TestNamedTurnOfCachedSessionCanBeCancelled`.

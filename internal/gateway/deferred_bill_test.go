@@ -272,3 +272,17 @@ func TestFinishedChoicesPinNoMemory(t *testing.T) {
 	}
 	waitForBill(t, cluster, 64, 64)
 }
+
+// TestNamedTurnOfCachedSessionCanBeCancelled waits for the headers that a slow request without a stream gets.
+func TestNamedTurnOfCachedSessionCanBeCancelled(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
+	t.Parallel()
+	client, prompt := newClient(t, gatewaytest.StartCluster(t, 3, 10).StartGateway(nil)), strings.Repeat("word ", 1000)
+	first := client.sendRequest("POST /v1/completions", fmt.Sprintf(`{"model":"fake","prompt":%q,"max_tokens":1}`, prompt))
+	first.readBody()
+	second := client.sendRequest("POST /v1/completions", fmt.Sprintf(`{"model":"fake","prompt":%q,"max_tokens":10000}`, prompt+"and more"))
+	defer second.Body.Close()
+	sessionID := second.Header.Get("Tandem-Session-Id")
+	expectEqualText(t, sessionID, first.Header.Get("Tandem-Session-Id"))
+	client.sendRequest("POST /v1/sessions/"+sessionID+"/cancel", "").expectStatus(http.StatusOK).readBody()
+}

@@ -14,6 +14,9 @@ import (
 // Node's fetch, and long enough for most failures to get an error status.
 const paddingInterval = 20 * time.Second
 
+// GetUnnamedSince returns the present wire.Request.UnnamedSince. A quarter of paddingInterval allows for the gateways' clocks.
+func GetUnnamedSince() int64 { return time.Now().Add(-paddingInterval * 3 / 4).Unix() }
+
 const maxBufferedSize = 256 << 10
 
 // WriteWhenReady sends the result of produce as JSON, or returns its error.

@@ -166,6 +166,7 @@ func (h handlers) cancelTurn(writer http.ResponseWriter, request *api.Request) *
 	if err != nil {
 		return err
 	}
+	operation.UnnamedSince = completion.GetUnnamedSince()
 	reply, err := h.service.Call(request.Context(), request.Tenant, operation)
 	if err != nil {
 		return err
@@ -179,6 +180,7 @@ func (h handlers) deleteSession(writer http.ResponseWriter, request *api.Request
 	if err != nil {
 		return err
 	}
+	operation.UnnamedSince = completion.GetUnnamedSince()
 	if err := h.prepareDelete(h.service, request, request.PathValue("id")); err != nil {
 		return err
 	}

@@ -12,11 +12,12 @@ func (o *owner) defersBill(turn *sessionlog.Turn) bool {
 	return o.claim.IsBillDeferred() && turn.Index == o.session.log.CountTurns()-1
 }
 
-// hasOnlyUnnamedTurn reports whether an unanswered request has continued the cache of ended ones. A client that names the
-// session then means one of those.
-func (o *owner) hasOnlyUnnamedTurn() bool {
+// hasOnlyUnnamedTurn reports whether a request whose client lacks the session's ID has continued the cache of ended ones. A
+// cancel or delete with wire.Request.UnnamedSince then means one of those.
+func (o *owner) hasOnlyUnnamedTurn(since int64) bool {
 	log := &o.session.log
-	return o.claim.IsSecret() && log.CountTurns() > 1 && log.CountVisibleTurns() <= 1 && !log.HasStoredTurn()
+	return o.claim.IsSecret() && log.CountTurns() > 1 && log.CountVisibleTurns() <= 1 && !log.HasStoredTurn() &&
+		log.ReadRequest(log.GetLastTurn()).Trace.ArrivalTime >= since
 }
 
 // resolveDeferral applies request, which refers to turn, to a deferred bill.

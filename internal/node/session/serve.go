@@ -22,7 +22,7 @@ func (s *Session) ServeCall(c *call.Call) {
 		c.SendRetry(s.record)
 	case s.needsMissingStore(c):
 		s.owner.refuseWithoutStore(c)
-	case (request.Operation == wire.OperationDelete || request.Operation == wire.OperationCancel) && s.owner.hasOnlyUnnamedTurn():
+	case request.UnnamedSince != 0 && request.Operation != wire.OperationStatus && s.owner.hasOnlyUnnamedTurn(request.UnnamedSince):
 		s.owner.queueReply(c, wire.Reply{Code: wire.CodeNotFound})
 	case request.Operation == wire.OperationDelete:
 		s.serveDelete(c)

@@ -123,6 +123,9 @@ type Request struct {
 	DefersBill bool `cbor:"900,keyasint,omitempty"`
 	// SettlesBill marks the status request that precedes the answer to such a turn's request.
 	SettlesBill bool `cbor:"901,keyasint,omitempty"`
+	// UnnamedSince, unless 0, is the Trace.ArrivalTime from which a request without a stream cannot have told the client of this
+	// cancel or delete its session's ID.
+	UnnamedSince int64 `cbor:"902,keyasint,omitempty"`
 	// IsSessionRead marks a read of the session API. Unlike any other read, it cannot claim a turn
 	// that another API has started, and is refused until that API's gateway has.
 	IsSessionRead bool `cbor:"131,keyasint,omitempty"`
