@@ -10,6 +10,8 @@
 
 A second check found that nodes applied a turn's short option if the table did not list its tenant, as after a canary gateway's reverted change. Such a tenant now has at least the default, as on the gateways.
 
-**Cost.** The text of a session that expires on its nodes stays until the next sweep. It is 404 at once.
+A third found that while two gateways disagreed, a restart of the one with the longer timeout let the other lower it: 10 of 10 sessions were deleted. A gateway's digest now also stays under its name for over 10 minutes after its exit. One whose own digest has vanished, as with etcd's data, lowers nothing for 30 s (`TestAbsentGatewayKeepsItsLongerTimeout`).
+
+**Cost.** A lowered timeout waits for the gateways that have left recently under other names. The text of a session that expires on its nodes stays until the next sweep. It is 404 at once.
 
 **Tests.** `TestTenantsIdleTimeoutEvictsResidentSession`, `TestOnlyCurrentTableShortensTimeoutOnNode`, `TestNodeIgnoresShortOptionThatTheTableNeverAccepted` and `TestRestoredTableDoesNotShortenTimeoutOfAbsentTenant`.

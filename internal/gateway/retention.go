@@ -23,18 +23,23 @@ const (
 	retentionWriteTimeout = 2 * time.Second
 	// retentionRetryInterval is the pause before a write is repeated that the watch has not confirmed.
 	retentionRetryInterval = 500 * time.Millisecond
-	// retentionRefreshInterval is far below the unit of retention.Entry.SeenDay.
-	retentionRefreshInterval = time.Hour
+	// A gateway repeats its vote every retentionRefreshInterval, so that outlasts its exit by at least 10 minutes.
+	retentionRefreshInterval, retentionVoteTTL = 5 * time.Minute, 15 * time.Minute
+	// retentionHoldDuration lets the other gateways vote again after the directory has lost this one's digest.
+	retentionHoldDuration = 30 * time.Second
 )
 
 // retentionWriter merges the gateway's key file into the retention.Table of one cell.
 type retentionWriter struct {
-	gateway *Gateway
-	client  *directory.Client
-	cell    wire.CellID
+	gateway   *Gateway
+	publisher *directory.RetentionPublisher
+	cell      wire.CellID
 	// table is the last result. It refills a directory that has lost its data or was restored.
 	table             retention.Table
 	failureLogLimiter rate.Sometimes
+	// hasDigest reports that the last Retention had the gateway's digest. No timeout is lowered before heldUntil.
+	hasDigest          bool
+	heldUntil, votedAt time.Time
 }
 
 // followRetention keeps the cell's table and the gateway's retention.Tracker current until ctx ends.
@@ -53,7 +58,7 @@ func (g *Gateway) followRetention(ctx context.Context, client *directory.Client,
 			}
 		})
 	})
-	writer := retentionWriter{gateway: g, client: client, cell: cell, table: retention.Table{}, failureLogLimiter: rate.Sometimes{Interval: time.Minute}}
+	writer := retentionWriter{gateway: g, publisher: client.NewRetentionPublisher(&g.config.Self, retentionVoteTTL), cell: cell, table: retention.Table{}, failureLogLimiter: rate.Sometimes{Interval: time.Minute}}
 	var mergedStored *directory.Retention
 	var mergedKeys *tenant.Keys
 	var repeatAt time.Time
@@ -72,6 +77,21 @@ func (g *Gateway) followRetention(ctx context.Context, client *directory.Client,
 	}
 }
 
+// isSharedDigest reports whether all gateways besides self have digest. One that has left recently may return, so it counts.
+func isSharedDigest(stored *directory.Retention, self *wire.Member, digest []byte) bool {
+	for id, other := range stored.Digests {
+		if id != self.ID && !bytes.Equal(other, digest) {
+			return false
+		}
+	}
+	for name, other := range stored.Votes {
+		if name != self.Name && !bytes.Equal(other, digest) {
+			return false
+		}
+	}
+	return true
+}
+
 // mergeKeys returns the time after which it must be repeated. keys is nil on a gateway without API keys.
 func (w *retentionWriter) mergeKeys(ctx context.Context, stored *directory.Retention, keys *tenant.Keys) (pause time.Duration) {
 	g, storedTable := w.gateway, retention.Table{}
@@ -79,21 +99,33 @@ func (w *retentionWriter) mergeKeys(ctx context.Context, stored *directory.Reten
 		g.config.Logger.Warn("malformed table of idle timeouts", "error", err)
 	}
 	options := keys.GetIdleTimeouts()
-	digest, isUnanimous := retention.HashOptions(options), true
-	for id, other := range stored.Digests {
-		isUnanimous = isUnanimous && (id == g.config.Self.ID || bytes.Equal(other, digest))
+	digest, hasDigest := retention.HashOptions(options), stored.Digests[g.config.Self.ID] != nil
+	if w.hasDigest && !hasDigest {
+		w.heldUntil = time.Now().Add(retentionHoldDuration)
 	}
+	w.hasDigest = hasDigest
+	isHeld := time.Now().Before(w.heldUntil)
+	isUnanimous := !isHeld && isSharedDigest(stored, &g.config.Self, digest)
 	policy, _ := g.retention.GetPolicy(false)
 	w.table = w.table.MergeStored(storedTable).MergeKeyFile(options, policy.Default, isUnanimous, time.Now())
 	g.retention.SetTable(w.cell, w.table, options)
 
-	if keys == nil || bytes.Equal(stored.Digests[g.config.Self.ID], digest) && maps.Equal(w.table, storedTable) {
+	if keys == nil {
 		return retentionRefreshInterval
+	}
+	untilVote := retentionRefreshInterval - time.Since(w.votedAt)
+	if bytes.Equal(stored.Digests[g.config.Self.ID], digest) && maps.Equal(w.table, storedTable) && untilVote > 0 {
+		if isHeld {
+			return min(untilVote, time.Until(w.heldUntil))
+		}
+		return untilVote
 	}
 	ctx, cancel := context.WithTimeout(ctx, retentionWriteTimeout)
 	defer cancel()
 	encoded, _ := json.Marshal(w.table) // Its fields cannot fail.
-	if err := w.client.PublishRetention(ctx, g.config.Self.ID, digest, stored.Table, encoded); err != nil && len(w.table) > 0 {
+	if err := w.publisher.Publish(ctx, digest, stored.Table, encoded); err == nil {
+		w.votedAt = time.Now()
+	} else if len(w.table) > 0 {
 		w.failureLogLimiter.Do(func() {
 			g.config.Logger.Warn("the nodes may not know the tenants' current idle timeouts", "error", err)
 		})

@@ -141,6 +141,20 @@ func TestResidentSessionFollowsKeyFile(t *testing.T) {
 	})
 }
 
+func TestAbsentGatewayKeepsItsLongerTimeout(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
+	t.Parallel()
+	cluster := gatewaytest.StartCluster(t, 2, 0)
+	longer := startKeyedGateway(t, cluster, "acme idle-timeout=90d")
+	waitForOption(t, cluster, 90*24*time.Hour)
+	longer.createSession("a", 3).expectStatus(http.StatusOK).readBody()
+	shorter := startKeyedGateway(t, cluster, "acme idle-timeout=1s")
+	longer.Drain()
+	<-longer.Stopped
+	time.Sleep(3 * time.Second)
+	shorter.getStatus("a")
+}
+
 func TestTenantWithoutKeyKeepsItsTimeout(t *testing.T) {
 	longtest.SkipUnlessEnabled(t)
 	t.Parallel()
