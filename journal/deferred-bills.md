@@ -27,4 +27,4 @@ The state is two fields of the checkpoint, in a slot that 5be62f35 skips. No log
 
 ## Cost
 
-An unstreamed answer without a key, a background response and a response in a conversation wait for one more commit on the session's nodes. For an unstored turn that is the erase, which used to follow the answer. A finished choice that a full node has dropped stays billed if its request fails. A gateway that crashes between the settlement and its write leaves a bill without an answer, which no protocol can exclude.
+An unstreamed answer without a key, a background response and a response in a conversation wait for one more commit on the session's nodes. For an unstored turn that is the erase, which used to follow the answer. In three alternating runs on a busy host, the median of a one-token completion was 6.0 to 7.8 ms before and 7.9 to 10.7 ms after, and that of a response 8.6 to 13.5 ms and 10.6 to 11.9 ms (measured, with other changes). A finished choice that a full node has dropped stays billed if its request fails. A gateway that crashes between the settlement and its write leaves a bill without an answer, which no protocol can exclude.

@@ -1,6 +1,7 @@
 package openai
 
 import (
+	"cmp"
 	"context"
 	"net/http"
 	"strconv"
@@ -116,11 +117,16 @@ func (e *resumedEncoder) seekCursor(ctx context.Context, call *api.Call) *api.Er
 	e.output = e.responseEncoder.AppendBegin(nil)
 	lastEventID := call.Reply.Status.LastEventID
 	if e.sequenceNumber < e.startingAfter && lastEventID > call.Reply.Turn.After {
+		var refusal *api.Error
+		chargedSize := 0 // The stream takes the charge over.
 		err := call.ReadUntil(ctx, func(id uint64, entry *wire.Entry) bool {
 			e.output, e.lastID = e.responseEncoder.AppendEvent(e.output, id, entry), id
-			return id == lastEventID || e.sequenceNumber >= e.startingAfter
+			if size := e.GetRetainedSize(); size-chargedSize >= api.OutputChargeStep {
+				refusal, chargedSize = api.ChargeOutput(ctx, size-chargedSize), size
+			}
+			return refusal != nil || id == lastEventID || e.sequenceNumber >= e.startingAfter
 		})
-		if err != nil {
+		if err = cmp.Or(err, refusal); err != nil {
 			return err
 		}
 	}
