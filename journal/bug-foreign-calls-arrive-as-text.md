@@ -12,4 +12,4 @@
 
 **Still open.** A call without a control token that follows other text stays text (`TestForeignCallAfterTextIsParsed`), and so does one whose format the template does not render, as with Phi-4-mini. The starts were read from published templates of Llama 3, Mistral, DeepSeek, LFM2 and OLMo 3, but none of those models was run.
 
-**Tests.** `TestCallInModelsOwnFormatIsParsed`, `TestArgumentsInModelsOwnFormatFollowTheirSchema` and `TestReasoningThatTheTemplateDoesNotMentionIsParsed`, with scripted logits.
+**Tests.** `TestCallInModelsOwnFormatIsParsed`, `TestArgumentsInModelsOwnFormatFollowTheirSchema` and `TestReasoningThatTheTemplateDoesNotMentionIsParsed`, with scripted logits. A cluster with `--model` and scripted weights gave the same results.

@@ -12,6 +12,6 @@
 - *No `format` at all.* The model does not see a response's schema, so clients that parse dates would break.
 - *Escapes in a `const` without alternatives.* A random model chose them for most characters, and a stop string no longer matched. No other value is possible there.
 
-**Cost.** A model that wants 8 for a number up to 1 can now continue with `8e-1`, where it had to start with 0 or 1. The engine's fingerprint changes. With `llama-server`, a turn that has used a new spelling ends with an error if it moves to a node of the last release. Tools now share their common expressions. For 20 tools of six properties on a loaded host, one run each: compiling took 4 ms instead of 7 (strict: 12 instead of 15), and the server's grammar 34 ms and 79 kB instead of 228 ms and 400 kB.
+**Cost.** A model that wants 8 for a number up to 1 can now continue with `8e-1`, where it had to start with 0 or 1, because `3e-4` must be possible. SmolLM2, which was not told the range, wrote `9.267717666666665652114099E-128`. The engine's fingerprint changes. With `llama-server`, a turn that has used a new spelling ends with an error if it moves to a node of the last release. Tools now share their common expressions. For 20 tools of six properties on a loaded host, one run each: compiling took 4 ms instead of 7 (strict: 12 instead of 15), and the server's grammar 34 ms and 79 kB instead of 228 ms and 400 kB.
 
 **Tests.** Those of `schema/valid_test.go` compare the grammar with an independent validator in both directions. A search of 8,000 generated schemas found one more case, `unevaluatedItems` with `contains`.

@@ -13,6 +13,6 @@
 - *Other names without `additionalProperties`.* A model that does not see the schema would invent names instead of being led to the listed ones.
 - *Any number of other names before a required one.* Such a model would never end the object, so the limit is 8.
 
-**Cost.** A token that only the superset allows costs one more request to the server. An object of `n` optional properties takes memory in proportion to `n` for each that is written. A strict `oneOf` whose options differ only in the required names of nested objects without `properties` now gets a 400, and so does a `propertyNames` pattern beside both named and other properties.
+**Cost.** SmolLM2, which was not told the schema, invented 8 properties before the required one of an object with `additionalProperties: true`. A token that only the superset allows costs one more request to the server. An object of `n` optional properties takes memory in proportion to `n` for each that is written. A strict `oneOf` whose options differ only in the required names of nested objects without `properties` now gets a 400, and so does a `propertyNames` pattern beside both named and other properties.
 
 **Tests.** `TestObjectsHaveOptionalAndOtherPropertiesInAnyOrder`, `TestGeneratedSchemasHaveTheirValidDocuments` and `TestGBNFOfManyStatesIsExactForTheNextToken`.
