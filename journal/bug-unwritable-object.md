@@ -8,4 +8,4 @@
 
 **Test.** `TestUnwritableObjectIsNoOutage`.
 
-The further requests shifted the simulator's runs with a store. Seeds 17768 and 950003961 no longer show their violations, which proves no fix. Seed 749 then reported a rebuild after an idle session had moved to a buddy without its blocks during an outage. The planner does that on purpose, so the check now permits a rebuild in the epoch that such a move starts. Among 1,500 further seeds, 17802 fails: a delete withholds a stream's events while the store fails.
+The further requests shifted the simulator's runs with a store; see [the changed checks](loosened-checks.md#with-the-stores-probes).

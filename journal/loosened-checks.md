@@ -172,3 +172,11 @@ A run with 2 to 3% of steal failed three tests that had passed on the same code.
 |---|---|
 | Seed 781 of `TestFullLinkKeepsPauses` passed, and now expects a node to send 625,158 bytes in one second, against a budget of 625,000. | Its run shifted when [a failed turn stopped ending its session](bug-engine-crashes-end-session.md): with only that rule undone, the overrun is gone. The overrun itself was not traced or fixed, and it ends the run at 8 s, before the seed's later checks. Any other size fails the test. |
 | Four tests of inputs that fail engines require a failed turn instead of a failed session, a fifth requires the stored session's next turn, and the fault suite's checker accepts requests after `restore_failed`. | That is the fix. Their limits, workloads and seeds are unchanged. |
+
+## With the store's probes
+
+| Change | Reason |
+|---|---|
+| The simulator's `unnecessary rebuild` permits a rebuild in the epoch that a move for the store has started while the session was idle. | Seed 749 reported one after further requests to the store had shifted its run. The planner moves an idle session also to a buddy without its blocks, because its owner may never reach the store again. In a general outage that rebuild is wasted. Refusing that move would instead fail the session while two of its nodes lack the store. A model-run review found that the first version of the exemption also covered running turns and later sessions of the key. |
+| Seeds 17768 and 950003961 with a store expected a violation, and now must pass. | Their runs shifted, which shows no fix. |
+| Seed 17802 with a store expects a pause of 8 s. | It is the only failure among 1,500 further seeds. A delete withholds a stream's events while the store fails. |

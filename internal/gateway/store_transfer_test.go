@@ -16,6 +16,7 @@ import (
 	"github.com/caldera-inference/tandem/internal/protocol/wire"
 	"github.com/caldera-inference/tandem/internal/store/objectstore"
 	"github.com/caldera-inference/tandem/internal/store/sessionstore"
+	"github.com/caldera-inference/tandem/internal/testtools/knownissue"
 	"github.com/caldera-inference/tandem/internal/testtools/longtest"
 )
 
@@ -130,4 +131,22 @@ func TestNearlyFullStoreTakesOnlyDeletions(t *testing.T) {
 	}
 	c.sendRequest("POST /v1/completions", fmt.Sprintf(`{"model":"fake","max_tokens":3,"prompt":%q}`, testPrompt)).expectStatus(http.StatusOK).readBody()
 	c.sendRequest("DELETE /v1/sessions/a", "").expectStatus(http.StatusNoContent)
+}
+
+func TestBranchAtATurnThatARestoredStoreLacks(t *testing.T) {
+	t.Parallel()
+	store := gatewaytest.NewStore()
+	c := startStoredCluster(t, store, 2, 0)
+	c.createSession("a", 3).readBody()
+	c.startTurn("a", 4, 3).readBody()
+	for _, sequence := range []uint64{4, 3} {
+		if err := store.Delete(t.Context(), sessionstore.FormatObjectKey("/a", sequence)); err != nil {
+			t.Fatal(err)
+		}
+	}
+	var violations []string
+	if branch := c.sendRequest("POST /v1/sessions/a/branch", `{"after":8}`); branch.StatusCode != http.StatusOK {
+		violations = append(violations, branch.readBody())
+	}
+	knownissue.Issue{Violation: "the store does not have event 8"}.CheckViolations(t, violations...)
 }

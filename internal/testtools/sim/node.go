@@ -102,7 +102,7 @@ func (n *node) Report(event telemetry.Event) {
 	}
 	cause, _, _ := strings.Cut(string(event.Cause), " block ") // omits the checksums
 	w.counts[fmt.Sprint("event ", event.Kind, " ", cause)]++
-	if !w.followsStoreHandover(event) && event.Kind == telemetry.EventRebuilding && w.forbidsRebuilds() && !w.permitsRebuild(event) {
+	if !n.followsIdleHandover(event) && event.Kind == telemetry.EventRebuilding && w.forbidsRebuilds() && !w.permitsRebuild(event) {
 		w.failCheck("unnecessary rebuild", "%s reports %+v", n.member.Name, event)
 	}
 	if event.Kind == telemetry.EventSuspected && w.mode == modePlanned && !w.isOverloaded() {

@@ -11,6 +11,7 @@ import (
 	"github.com/caldera-inference/tandem/internal/node/storage"
 	"github.com/caldera-inference/tandem/internal/node/telemetry"
 	"github.com/caldera-inference/tandem/internal/protocol/clock"
+	"github.com/caldera-inference/tandem/internal/protocol/wire"
 	"github.com/caldera-inference/tandem/internal/store/objectstore"
 	"github.com/caldera-inference/tandem/internal/store/sessionstore"
 )
@@ -34,8 +35,7 @@ type simulatedStore struct {
 	// requestCount counts the requests that members have sent.
 	requestCount int
 
-	// handovers holds the last epoch of each key that a move for the store has started.
-	handovers map[string]uint64
+	idleHandovers map[idleHandover]bool
 
 	calls []*storeCall
 	keys  map[string]*keyModel
@@ -56,7 +56,7 @@ type storeFault struct {
 
 // enableStore gives a store to the members that start from now on.
 func (w *world) enableStore(delay time.Duration) {
-	w.store = &simulatedStore{name: "simulated", objects: objectstore.NewMemory(), delay: delay, keys: map[string]*keyModel{}, handovers: map[string]uint64{}}
+	w.store = &simulatedStore{name: "simulated", objects: objectstore.NewMemory(), delay: delay, keys: map[string]*keyModel{}, idleHandovers: map[idleHandover]bool{}}
 	w.store.objects.Now = w.getWallTime
 }
 
@@ -72,16 +72,25 @@ func (w *world) copyStore() *objectstore.Memory {
 	return backup
 }
 
-// followsStoreHandover takes each event, and reports whether its epoch has started with a move for the store. That moves
-// an idle session also to a buddy without its blocks, because the owner may never reach the store again.
-func (w *world) followsStoreHandover(event telemetry.Event) bool {
+// idleHandover is the epoch that a move for the store has started between two turns.
+type idleHandover struct {
+	uid   wire.UID
+	epoch uint64
+}
+
+// followsIdleHandover takes each event of n, and reports whether its epoch is an idleHandover. That may go to a buddy
+// without the blocks, because the owner may never reach the store again.
+func (n *node) followsIdleHandover(event telemetry.Event) bool {
+	w := n.world
 	if w.store == nil {
 		return false
 	}
+	handover := idleHandover{w.directory.records[event.Key].UID, event.Epoch}
 	if event.Kind == telemetry.EventReconfigured && event.Cause == telemetry.Cause(planner.ReasonStore) {
-		w.store.handovers[event.Key] = event.Epoch
+		summary, exists := n.host.GetSession(event.Key)
+		w.store.idleHandovers[handover] = exists && !summary.Generating
 	}
-	return w.store.handovers[event.Key] == event.Epoch
+	return w.store.idleHandovers[handover]
 }
 
 func (w *world) getWallTime() time.Time { return time.Unix(1e9, 0).Add(w.now) }

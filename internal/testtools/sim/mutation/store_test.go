@@ -45,6 +45,7 @@ var storeMutations = []mutation{
 	}},
 	{"rule S6: a node without the store confirms turns", detector{"testtools/sim", "TestNodeWithoutTheStoreConfirmsNoStoredTurn"}, []edit{
 		{"node/storage/client.go", "c.isMissing && !c.exemptGateways[gateway]", "false"},
+		{"node/storage/client.go", "c.isMissing && len(c.exemptGateways) == 0", "false"},
 	}},
 	{"rule S7: a write follows a gap", detector{"testtools/sim", "TestOwnersCompleteARestoredStore"}, []edit{
 		{"node/storage/job.go", "store.WriteNext(", "store.Write("},
