@@ -190,7 +190,7 @@ func (l *Ledger) DescribeLoad(domain Domain) wire.Load {
 		load.ReservedBlocks = int(l.getCommittedBytes() / int64(l.capacity.BlockSize))
 	}
 	unusedSlots := l.GetStreamLimit() - load.Generating
-	if shared.BuddyCount.Streams > unusedSlots || l.getCommittedBytes() > l.GetMemoryLimit() {
+	if shared.BuddyCount.Streams > unusedSlots || l.getCommittedBytes() > l.GetMemoryLimit() || l.exceedsRebuildMemory(shared.BuddyCount) {
 		load.Flags |= wire.LoadOvercommitted
 	}
 	if l.inheritable >= unusedSlots || l.getCommittedBytes()+l.getRepeatedBytes() >= limit.memoryBytes {

@@ -46,14 +46,16 @@ func (l *Ledger) getRepeatedBytes() int64 {
 // lacksRebuildMemory reports whether the node could not rebuild the turns with Usage.IsLogOnly that it backs of
 // one Domain. Their blocks take no memory before a takeover, and are not divisible among the survivors.
 func (l *Ledger) lacksRebuildMemory() bool {
-	if l.totals.BuddyCount.LogOnlyBlocks == 0 {
-		return false
-	}
-	blockCount := 0
 	for _, totals := range l.domains {
-		blockCount = max(blockCount, totals.BuddyCount.LogOnlyBlocks)
+		if l.exceedsRebuildMemory(totals.BuddyCount) {
+			return true
+		}
 	}
-	return l.getCommittedBytes()+int64(blockCount)*int64(l.capacity.BlockSize) > l.capacity.MemoryBytes
+	return false
+}
+
+func (l *Ledger) exceedsRebuildMemory(backed Share) bool {
+	return backed.LogOnlyBlocks > 0 && l.getCommittedBytes()+int64(backed.LogOnlyBlocks)*int64(l.capacity.BlockSize) > l.capacity.MemoryBytes
 }
 
 // IsMemoryExhausted reports whether the node refuses some claims for lack of memory.

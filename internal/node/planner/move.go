@@ -62,6 +62,8 @@ type Copy struct {
 
 // Session is the planner's view of an owned session.
 type Session struct {
+	// IsLogOnly keeps PlanRebalance from changing the owner, which would pause the stream for a prefill.
+	IsLogOnly       bool
 	UID             wire.UID
 	Blocks, Streams int
 	// TurnBlocks is the memory that one copy of the running turn reserves.

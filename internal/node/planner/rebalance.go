@@ -124,7 +124,7 @@ func (r *rebalancePlan) addHandover(reason Reason, priority wire.AdmissionPriori
 		for _, buddy := range session.Buddies {
 			node := r.planner.config.DescribeNode(buddy.ID)
 			isBetter := selectedIndex < 0 || node.Load.Generating < successor.Load.Generating
-			if isBetter && buddy.IsComplete && node.IsUsable && node.IsReliable && accepts(node) {
+			if isBetter && !session.IsLogOnly && buddy.IsComplete && node.IsUsable && node.IsReliable && accepts(node) {
 				successor = node
 				selectedIndex = index
 			}
@@ -142,11 +142,11 @@ func (r *rebalancePlan) addHandover(reason Reason, priority wire.AdmissionPriori
 // addCopy makes target a buddy in the session for which that copies the least. It replaces an
 // overcommitted buddy, or with replacesAny another one, so that it can become the owner.
 func (r *rebalancePlan) addCopy(target Node, replacesAny bool) {
-	rankBuddy := func(buddy Node) int {
+	rankBuddy := func(session *Session, buddy Node) int {
 		switch {
 		case r.planner.isOvercommitted(buddy):
 			return 2
-		case replacesAny:
+		case replacesAny && !session.IsLogOnly:
 			return 1
 		}
 		return 0
@@ -166,7 +166,7 @@ func (r *rebalancePlan) addCopy(target Node, replacesAny bool) {
 			copiedBlocks = 0
 		}
 		for _, buddy := range session.Buddies {
-			rank := rankBuddy(r.planner.config.DescribeNode(buddy.ID))
+			rank := rankBuddy(&session, r.planner.config.DescribeNode(buddy.ID))
 			if rank > bestRank || (rank == bestRank && copiedBlocks < bestBlocks) {
 				best = Move{UID: session.UID, Reason: ReasonRebalance, Target: target.ID, Replaced: buddy.ID, Priority: wire.AdmissionTurn}
 				bestRank = rank

@@ -109,15 +109,16 @@ func (o *owner) reconcileMove(state *mover.Session) clock.Monotonic {
 	return s.getRetryTime()
 }
 
-// DescribeIfMovable returns the planner's view of an owned stream that rebalancing may move, up to maxTier. One
-// without copied blocks would pause for a prefill.
+// DescribeIfMovable returns the planner's view of an owned stream that rebalancing may move, up to maxTier.
 func (s *Session) DescribeIfMovable(maxTier wire.Tier) (view planner.Session, isMovable bool) {
 	o := s.owner
-	if o == nil || !s.isSteady || s.log.IsLogOnly() || s.change != nil || !s.log.IsStreaming() || o.mover.IsMoving() || o.mover.HasFailedRecently() || o.followers.HasIncompleteMember() {
+	if o == nil || !s.isSteady || s.change != nil || !s.log.IsStreaming() || o.mover.IsMoving() || o.mover.HasFailedRecently() || o.followers.HasIncompleteMember() {
 		return view, false
 	}
 	state := o.describeSession()
-	return o.mover.DescribeSession(&state), s.getTier() <= maxTier
+	view = o.mover.DescribeSession(&state)
+	view.IsLogOnly = s.log.IsLogOnly()
+	return view, s.getTier() <= maxTier
 }
 
 // StartMove begins a move that was planned from the result of DescribeIfMovable.

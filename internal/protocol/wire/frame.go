@@ -76,7 +76,7 @@ const (
 	LoadCongested
 	// LoadFull means that another owned turn would take the node's reserve of slots or memory.
 	LoadFull
-	// LoadOvercommitted means that the node lacks the slots to take over from the
+	// LoadOvercommitted means that the node lacks the slots or memory to take over from the
 	// receiver's rack, or the memory for its share of a repair. It asks the receiver to choose other buddies.
 	LoadOvercommitted
 	// LoadBlocksStalled means that the receiver's blocks do not reach the node.

@@ -10,6 +10,7 @@ import (
 	"github.com/caldera-inference/tandem/internal/node/host"
 	"github.com/caldera-inference/tandem/internal/operations/workload"
 	"github.com/caldera-inference/tandem/internal/protocol/wire"
+	"github.com/caldera-inference/tandem/internal/testtools/longtest"
 )
 
 // newRestoreWorld has three nodes whose link carries linkTokens of blocks a second, and whose engines prefill 10,000.
@@ -138,23 +139,38 @@ func TestLogProtectionCopiesNoBlocks(t *testing.T) {
 }
 
 // TestAdmittedLogProtectedTurnsSurviveACrash admits turns of over a third of a node's memory until they are refused.
+// Drains then place some without that admission.
 func TestAdmittedLogProtectedTurnsSurviveACrash(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
 	t.Parallel()
+	for drainCount := range 3 {
+		for crashedIndex := range 6 {
+			t.Run(fmt.Sprint(drainCount, " drains, node ", crashedIndex), func(t *testing.T) { crashAmongLogProtectedTurns(t, drainCount, crashedIndex) })
+		}
+	}
+}
+
+func crashAmongLogProtectedTurns(t *testing.T, drainCount, crashedIndex int) {
 	const promptTokens = 10_000
 	w := newRestoreWorld(1000)
-	w.nodeCount, w.rackCount, w.logOnlyTenantCount, w.allowsRefusals = 6, 6, maxTenantCount, true
-	w.config.MemoryBytes = promptTokens / fake.TokensPerBlock * int64(w.config.Engine.BlockSize) * 29 / 10
+	w.nodeCount, w.rackCount, w.config.ScatterWidth, w.logOnlyTenantCount, w.allowsRefusals = 6, 6, 6, maxTenantCount, true
+	w.config.MemoryBytes = promptTokens / fake.TokensPerBlock * int64(w.config.Engine.BlockSize) * 33 / 10
 	requireNoViolation(t, w, func() {
 		w.startCluster()
 		var admitted []*clientCall
 		for index := range 4 * w.nodeCount {
 			input := bytes.Repeat([]byte{byte(index + 1)}, promptTokens*wire.TokenSize)
-			call := w.startCallAt(w.gateways[0], wire.Request{Operation: wire.OperationCreate, Key: fmt.Sprint("key-", index), Model: fake.Model, MaxTokens: 500, Input: input, IsLogOnly: true})
+			call := w.startCallAt(w.gateways[0], wire.Request{Operation: wire.OperationCreate, Key: fmt.Sprint("key-", index), Model: fake.Model, MaxTokens: 1500, Input: input, IsLogOnly: true})
 			if w.runFor(200 * time.Millisecond); !call.hasEnded {
 				admitted = append(admitted, call)
 			}
 		}
-		w.crashNodes(w.findOwner(admitted[0]))
+		for index := range drainCount {
+			w.faults.count++
+			w.nodes[index].startDrain(15*time.Second, func() { w.startNode(index) })
+			w.runFor(10 * time.Second)
+		}
+		w.crashNodes(w.nodes[crashedIndex])
 		w.runFor(3 * time.Second)
 		if count := w.sumStats(func(stats host.Stats) int { return stats.AwaitingMemory }); count > 0 || len(admitted) < w.nodeCount {
 			t.Errorf("%d of %d admitted turns wait for memory, expected 0 of at least %d", count, len(admitted), w.nodeCount)
