@@ -166,6 +166,7 @@ Start with [pairing.md](pairing.md), [fencing.md](fencing.md), [core-redesign.md
 
 ## Tests
 
+- [Testing the shipped binary](shipped-binary.md)
 - [An independent check of images and evaluation options](check-images-and-options.md)
 - [Package tests that depend on the host](flaky-tests.md)
 - [Healthy nodes that waited for a CPU](run-queue-waits.md)

@@ -180,3 +180,12 @@ A run with 2 to 3% of steal failed three tests that had passed on the same code.
 | The simulator's `unnecessary rebuild` permits a rebuild in the epoch that a move for the store has started while the session was idle. | Seed 749 reported one after further requests to the store had shifted its run. The planner moves an idle session also to a buddy without its blocks, because its owner may never reach the store again. In a general outage that rebuild is wasted. Refusing that move would instead fail the session while two of its nodes lack the store. A model-run review found that the first version of the exemption also covered running turns and later sessions of the key. |
 | Seeds 17768 and 950003961 with a store expected a violation, and now must pass. | Their runs shifted, which shows no fix. |
 | Seed 17802 with a store expects a pause of 8 s. | It is the only failure among 1,500 further seeds. A delete withholds a stream's events while the store fails. |
+
+## With exit reports and the default queue
+
+An independent model-run review listed these.
+
+| Change | Reason |
+|---|---|
+| Acceptance scenarios without an overload run with the default queue. As many statuses may take over 3 s as the gateways have queued requests for over 1 s, and only near a node's outage. | They had run without the queue. The allowance is a count, because no response says that it was queued, so a short wait can excuse another request's late status. |
+| In the simulator and in `gatewaytest`, a crashed node's [exit report](bug-refusal-is-no-proof.md) never fails. | The real one gives up after 5 s without etcd. The simulator's power losses cover a missing report. |
