@@ -261,3 +261,16 @@ func TestServersFlagsAddNoSampler(t *testing.T) {
 		t.Errorf("got the requests %+v and the error %v, expected samplers and mirostat", requests, err)
 	}
 }
+
+// The mock ignores the grammar, and prefers a letter that depends on the position, and then the next letter.
+func TestRejectedTokenIsExcludedOnlyAtItsPosition(t *testing.T) {
+	t.Parallel()
+	server := mockserver.Start(t, mockserver.Config{})
+	turn := engine.Sequence{
+		Model: mockserver.Model, Tokens: make([]uint32, 't'-'a'-1), OutputStart: 't' - 'a' - 1, MaxTokens: 2, Parameters: []byte(`{"schema":{"const":true}}`),
+	}
+	log, _ := startNode(t, newConfig(server.URL)).finishTurn(turn, nil)
+	if requests, _ := server.ListRequests(); len(log) == 0 || log[0].Token != 't' || len(requests) < 3 || len(requests[2].Biases) > 0 {
+		t.Errorf("got %s with the requests %+v, expected t, and then a request without biases", describeOutput(log), requests)
+	}
+}

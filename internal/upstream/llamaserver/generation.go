@@ -16,6 +16,8 @@ import (
 const (
 	// maxFutileCount requests in a row may add no token before the turn fails.
 	maxFutileCount = 8
+	// maxRejectedCount tokens may be excluded at one position.
+	maxRejectedCount = 64
 	// penaltyTokens is the server's default. Its penalties also count the prompt's tokens, so a larger window would be no closer to the APIs.
 	penaltyTokens = 64
 	// emptyParser replaces the server's default parser, which reads the whole output again for each
@@ -90,6 +92,8 @@ type generation struct {
 	generatedCount int
 	// isRepeated reports that the current stream is not the first, whose prefill alone counts for the usage.
 	isRepeated bool
+	// rejected has the tokens that the server's grammar admits at the next position, but the turn does not.
+	rejected []uint32
 	// pending ends with a control token, which may have ended the turn. Only the next event tells.
 	pending []uint32
 	// pendingLogprobs has an element for each of pending if the server has sent those.
@@ -131,6 +135,7 @@ func (d *driver) Generate(ctx context.Context, request *upstream.Request, emit f
 		body.Prompt, g.generatedCount, g.pending, g.pendingLogprobs = g.tokens, 0, nil, nil
 		g.isEarly = g.lacksMinTokens()
 		body.Biases = g.listBiases()
+		rejectedCount := len(g.rejected)
 		if body.UsesCache = nil; !request.MayShareCache && !isPromptCached {
 			body.UsesCache = new(false)
 		}
@@ -162,7 +167,7 @@ func (d *driver) Generate(ctx context.Context, request *upstream.Request, emit f
 				return err
 			}
 		}
-		if len(g.tokens) > len(body.Prompt) || isOverflow(err) {
+		if len(g.tokens) > len(body.Prompt) || len(g.rejected) > rejectedCount || isOverflow(err) {
 			futileCount = -1
 		}
 		emit(upstream.Chunk{IsPrefilling: true})
@@ -241,13 +246,19 @@ func (g *generation) releasePending(ctx context.Context, isEnd bool) error {
 	if err != nil {
 		return err
 	}
-	if len(events) == 0 {
-		return errRestart // The server's grammar also admits control tokens, and some invalid UTF-8.
+	if len(events) == 0 { // The server's grammar also admits control tokens, some invalid UTF-8, and a superset of a large schema.
+		if len(tokens) == 1 && len(g.rejected) < maxRejectedCount && !slices.Contains(g.rejected, tokens[0]) {
+			g.rejected = append(g.rejected, tokens[0])
+		}
+		return errRestart
 	}
 	for _, event := range events {
 		chunk.Append(upstream.Chunk{Tokens: []uint32{event.Token}, Text: event.Text, Deltas: event.Deltas, Finish: event.Finish})
 	}
 	g.tokens, g.remainingCount = append(g.tokens, tokens...), g.remainingCount-len(tokens)
-	g.emit(chunk)
+	if g.emit(chunk); len(g.rejected) > 0 {
+		g.rejected = nil
+		return errRestart // The stream would exclude them at later positions too.
+	}
 	return nil
 }

@@ -30,6 +30,9 @@ func (g *generation) listBiases() (biases [][2]any) {
 	for token, bias := range parameters.LogitBias {
 		biases = append(biases, [2]any{token, bias})
 	}
+	for _, token := range g.rejected {
+		biases = append(biases, [2]any{token, -forcingBias})
+	}
 	if g.isEarly || parameters.IgnoresEOS {
 		for token := range uint32(len(g.vocabulary.Tokens)) {
 			if isStop := g.isStopToken(token); isStop && g.isEarly || !isStop && !g.turns.HasText(token) {
