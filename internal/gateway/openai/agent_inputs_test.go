@@ -15,18 +15,18 @@ import (
 	"github.com/caldera-inference/tandem/internal/testtools/longtest"
 )
 
-// longText takes longTextTokens tokens. It replaces LONG in the fields of sendAgentRequest.
+// longText takes longTextTokens tokens. It replaces <long> in the fields of sendAgentRequest.
 var longText = strings.Repeat("The river is wide. ", 400)
 
 const longTextTokens = 1900
 
 func (c testClient) sendAgentRequest(path, fields string) *testReply {
-	return c.sendRequest("POST /v1/"+path, `{"model":"fake-agent",`+strings.ReplaceAll(fields, "LONG", longText)+`}`)
+	return c.sendRequest("POST /v1/"+path, `{"model":"fake-agent",`+strings.ReplaceAll(fields, "<long>", longText)+`}`)
 }
 
 const (
 	riverQuestion = `{"role":"user","content":"Name a river."}`
-	longQuestion  = `{"role":"user","content":"LONG"}`
+	longQuestion  = `{"role":"user","content":"<long>"}`
 	findTool      = `{"name":"find","input_schema":{"type":"object"}}`
 	findCall      = `{"role":"assistant","content":[{"type":"tool_use","id":"c1","name":"find","input":{}}]}`
 	searchTool    = `{"type":"tool_search","execution":"client","parameters":{"type":"object"}}`
@@ -35,7 +35,7 @@ const (
 )
 
 func formatAttributedFields(hash string) string {
-	return `"system":[{"type":"text","text":"x-anthropic-billing-header: cch=` + hash + `;"},{"type":"text","text":"LONG"}],"messages":[` + riverQuestion + `]`
+	return `"system":[{"type":"text","text":"x-anthropic-billing-header: cch=` + hash + `;"},{"type":"text","text":"<long>"}],"messages":[` + riverQuestion + `]`
 }
 
 // agentInputs holds requests as agents send them to each API.
@@ -67,7 +67,7 @@ var agentInputs = map[string]struct {
 	},
 	"deferred tool": {
 		path: "messages/count_tokens", expected: `"input_tokens":\d\d}`,
-		fields: `"tools":[` + findTool + `,{"name":"depth","description":"LONG","defer_loading":true}],"messages":[` + riverQuestion + `]`,
+		fields: `"tools":[` + findTool + `,{"name":"depth","description":"<long>","defer_loading":true}],"messages":[` + riverQuestion + `]`,
 	},
 	"deferred tool with a hosted search": {
 		path: "messages", expected: `"name":"depth"`, ignoredOptions: "tools[0]",
@@ -106,7 +106,7 @@ var agentInputs = map[string]struct {
 		fields: `"messages":[` + riverQuestion + `],"reasoning_effort":"high","enable_thinking":false`,
 	},
 	"context overflow": {
-		path: "messages", fields: `"max_tokens":500,"messages":[{"role":"user","content":"LONGLONGLONG"}]`,
+		path: "messages", fields: `"max_tokens":500,"messages":[{"role":"user","content":"<long><long><long>"}]`,
 		status: 400, expected: "prompt is too long.*5000 tokens", unexpected: "max_tokens",
 	},
 	"item after a compaction trigger": {
@@ -177,7 +177,7 @@ func checkInheritedTool(t *testing.T, client testClient) {
 	expectEqual(t, "type", second.Output[0].Type, "function_call")
 }
 
-const longConversation = riverQuestion + `,{"role":"assistant","content":"LONG"}`
+const longConversation = riverQuestion + `,{"role":"assistant","content":"<long>"}`
 
 // expectSummaryAsInput checks that the model reads a summary of summaryTokens in place of longConversation.
 func expectSummaryAsInput(client testClient, fields string, summaryTokens int) {

@@ -21,7 +21,7 @@ func TestAutomaticCompaction(t *testing.T) {
 	short := client.sendAgentRequest("responses", compactionRule+`,"input":"Hi"`).readResult(200)
 	expectEqual(t, "item count below the threshold", len(short.Output), 1)
 
-	reply := client.sendAgentRequest("responses", compactionRule+`,"stream":true,"input":"LONG",`+formatPrevious(short.ID))
+	reply := client.sendAgentRequest("responses", compactionRule+`,"stream":true,"input":"<long>",`+formatPrevious(short.ID))
 	text, last := reply.readStream()
 	response, stream := last.Response, reply.readBody()
 	expectEqual(t, "item count", len(response.Output), 2)
@@ -55,7 +55,7 @@ func TestAutomaticCompaction(t *testing.T) {
 func TestRetryGetsTheSameSummary(t *testing.T) {
 	t.Parallel()
 	url := gatewaytest.StartCluster(t, 3, 0).StartGateway(nil).URL
-	body := `{"model":"fake-agent","stream":true,"store":false,` + strings.ReplaceAll(compactingFields, "LONG", longText) + `}`
+	body := `{"model":"fake-agent","stream":true,"store":false,` + strings.ReplaceAll(compactingFields, "<long>", longText) + `}`
 	readStream := func() string {
 		return newTestReply(t, gatewaytest.SendRequest(t, url, "POST /v1/responses", body, http.Header{"Idempotency-Key": {"job-1"}})).readBody()
 	}

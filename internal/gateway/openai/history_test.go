@@ -45,7 +45,7 @@ func checkRefusalBeforeSummary(t *testing.T, client testClient) {
 func checkToolAfterCompaction(t *testing.T, client testClient) {
 	const search = findCall + `,{"role":"user","content":[{"type":"tool_result","tool_use_id":"c1","content":[{"type":"tool_reference","tool_name":"depth"}]}]}`
 	const compaction = `{"role":"assistant","content":[{"type":"compaction","content":"Rivers."}]}`
-	fields := `"tools":[` + findTool + `,{"name":"depth","description":"LONG","defer_loading":true}],
+	fields := `"tools":[` + findTool + `,{"name":"depth","description":"<long>","defer_loading":true}],
 		"messages":[` + strings.Join([]string{riverQuestion, search, compaction, search, compaction, search, search}, ",") + `]`
 	expectEqual(t, "count of definitions", client.sendAgentRequest("messages/count_tokens", fields).readResult(200).InputTokens/longTextTokens, 1)
 }

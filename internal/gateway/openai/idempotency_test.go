@@ -9,7 +9,7 @@ import (
 )
 
 func (c testClient) createKeyedResponse(fields string) *testReply {
-	body := `{"model":"fake-agent",` + strings.ReplaceAll(fields, "LONG", longText) + `}`
+	body := `{"model":"fake-agent",` + strings.ReplaceAll(fields, "<long>", longText) + `}`
 	return newTestReply(c.t, gatewaytest.SendRequest(c.t, c.url, "POST /v1/responses", body, http.Header{"Idempotency-Key": {c.t.Name()}}))
 }
 

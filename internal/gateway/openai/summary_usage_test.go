@@ -34,7 +34,7 @@ func exhaustQuotaDuringSummary(t *testing.T, quota string, isStreamed bool, idem
 	request = compactedRequest{
 		cluster: cluster, limited: startGateway("acme " + quota), unlimited: startGateway("acme"),
 		header: http.Header{"X-Api-Key": {gatewaytest.GetAPIKey("acme")}, "Idempotency-Key": idempotencyKeys},
-		body:   fmt.Sprintf(`{"model":"fake-agent","seed":1,"max_output_tokens":2,"stream":%t,%s}`, isStreamed, strings.ReplaceAll(compactingFields, "LONG", longText)),
+		body:   fmt.Sprintf(`{"model":"fake-agent","seed":1,"max_output_tokens":2,"stream":%t,%s}`, isStreamed, strings.ReplaceAll(compactingFields, "<long>", longText)),
 	}
 	bodies := make(chan string, 1)
 	go func() {
@@ -104,7 +104,7 @@ func TestSavedSummaryIsBilledOnce(t *testing.T) {
 			sendRequest := func(member *gatewaytest.Gateway, route, body string) *testReply {
 				return newTestReply(t, gatewaytest.SendRequest(t, member.URL, route, body, http.Header{"Idempotency-Key": {"key"}}))
 			}
-			body := `{"model":"fake-agent",` + strings.ReplaceAll(test.fields, "LONG", longText) + `}`
+			body := `{"model":"fake-agent",` + strings.ReplaceAll(test.fields, "<long>", longText) + `}`
 			reply := sendRequest(first, test.route, body)
 			route := test.route
 			if test.isRetrieved {
