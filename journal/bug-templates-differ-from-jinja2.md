@@ -6,6 +6,8 @@
 
 **Fix.** A probe decides between a string and a list of parts, and a template that omits a user's text with both is refused. The renderer applies whitespace control itself, and has its own `tojson`. The library's later releases fix some of this, but need Go 1.27.
 
+**What failed.** The first probe was two words in a lone message. A model-run check showed that it refused or garbled templates that capitalize text, replace spaces or need a system message. It is now a number, also after a system message (`TestTemplateMayChangeOrSkipText`).
+
 **Result.** Of 201 renderings of TRL's and vLLM's templates, 173 equal Jinja2's. In 24, a float such as `1.0` that is printed without `tojson` still becomes `1`. Two templates use syntax that the library refuses.
 
 **Cost.** The prompts of the affected templates change, so their first turn after an upgrade misses the cache.

@@ -50,3 +50,16 @@ func TestTemplateThatCannotRenderIsRefused(t *testing.T) {
 		}
 	}
 }
+
+func TestTemplateMayChangeOrSkipText(t *testing.T) {
+	input := engine.Input{Messages: []engine.Message{{Role: engine.RoleSystem, Text: "rules"}, {Role: engine.RoleUser, Text: "a b"}}}
+	for source, expected := range map[string]string{
+		"{% for m in messages %}{{ m.content | capitalize }};{% endfor %}":                  "Rules;A b;",
+		"{% for m in messages %}{{ m.content | replace(' ', '_') }};{% endfor %}":           "rules;a_b;",
+		"{{ messages[0].content if messages[1] }};{{ messages[1].content if messages[1] }}": "rules;a b",
+	} {
+		if actual := tokens.Decode(renderInput(t, source, input)); actual != expected {
+			t.Errorf("%q renders %q, expected %q", source, actual, expected)
+		}
+	}
+}

@@ -43,7 +43,7 @@ func NewRenderer(tokens *vocabulary.Vocabulary, source string, maxContextTokens 
 }
 
 func (r *Renderer) probeTemplate() {
-	system := message{Role: engine.RoleSystem, Text: "probe instruction"}
+	system := message{Role: engine.RoleSystem, Text: "2468"}
 	user := message{Role: engine.RoleUser, Text: "probe question"}
 	r.hasSystemRole = r.template.rendersText([]message{system, user}, engine.Parameters{}, system.Text)
 	r.hasLaterSystemRole = r.template.rendersInOrder(engine.LaterSystemRoles...)

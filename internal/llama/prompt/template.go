@@ -71,9 +71,11 @@ func (t template) rendersText(messages []message, parameters engine.Parameters, 
 
 // probeContent sets needsParts. If the template raises an error for the probe, that of each request is left to tell why.
 func (t *template) probeContent() error {
-	probe := []message{{Role: engine.RoleUser, Text: "probe question"}}
+	const text = "7391" // A template may change the case or the spaces of words.
+	probe := []message{{Role: engine.RoleUser, Text: text}}
+	withSystem := append([]message{{Role: engine.RoleSystem, Text: "rules"}}, probe...)
 	for _, t.needsParts = range []bool{false, true} {
-		if t.rendersText(probe, engine.Parameters{}, probe[0].Text) {
+		if t.rendersText(probe, engine.Parameters{}, text) || t.rendersText(withSystem, engine.Parameters{}, text) {
 			return nil
 		}
 	}
