@@ -13,3 +13,5 @@
 **Cost.** The prompts of the affected templates change, so their first turn after an upgrade misses the cache.
 
 **Tests.** `TestTemplatesRenderAsInJinja2` and `TestTemplateThatCannotRenderIsRefused`.
+
+**A regression.** A model-run check of this fix found that the text of a `{% raw %}` block reached the prompt as the placeholder that replaces it, and that `tojson` ignored a string as its indent. A raw block is now one text. `TestTemplatesRenderAsInJinja2` has both.

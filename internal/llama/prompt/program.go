@@ -16,6 +16,8 @@ const quotedPattern = `'(?:\\.|[^\\'])*'|"(?:\\.|[^\\"])*"`
 
 var (
 	tagPattern = regexp.MustCompile(`(?s)\{#.*?#\}|\{\{(?:` + quotedPattern + `|[^'"])*?\}\}|\{%(?:` + quotedPattern + `|[^'"])*?%\}`)
+	// rawEndPattern ends a raw block, in which no other tag counts.
+	rawStartPattern, rawEndPattern = regexp.MustCompile(`^\{%[-+]?\s*raw\s*[-+]?%\}$`), regexp.MustCompile(`\{%[-+]?\s*endraw\s*[-+]?%\}`)
 	// toJSONPattern also matches strings, so that their content is skipped.
 	toJSONPattern = regexp.MustCompile(`(?s)` + quotedPattern + `|\|\s*tojson\b`)
 )
@@ -39,11 +41,23 @@ func compileProgram(source string) (*program, error) {
 			p.texts = append(p.texts, jinja.NewString(text))
 		}
 	}
-	for _, bounds := range tagPattern.FindAllStringIndex(source, -1) {
-		tag := source[bounds[0]:bounds[1]]
-		addText(source[textStart:bounds[0]], tag)
-		rewritten.WriteString(rewriteTag(tag))
-		previous, textStart = tag, bounds[1]
+	for pattern := tagPattern; ; {
+		rest := source[textStart:]
+		bounds := pattern.FindStringIndex(rest)
+		if bounds == nil {
+			break
+		}
+		tag := rest[bounds[0]:bounds[1]]
+		addText(rest[:bounds[0]], tag)
+		previous, textStart = tag, textStart+bounds[1]
+		switch {
+		case pattern == rawEndPattern:
+			pattern = tagPattern
+		case rawStartPattern.MatchString(tag):
+			pattern, previous = rawEndPattern, strings.Replace(strings.Replace(tag, "%}", "+%}", 1), "-+%}", "-%}", 1) // trim_blocks does not apply.
+		default:
+			rewritten.WriteString(rewriteTag(tag))
+		}
 	}
 	if rest := source[textStart:]; strings.Contains(rest, "{{") || strings.Contains(rest, "{%") {
 		return nil, fmt.Errorf("a tag after byte %d is not closed", textStart)

@@ -18,6 +18,7 @@ func TestTemplatesRenderAsInJinja2(t *testing.T) {
 		"{% if true %}Effort: " + text + "{%- endif %}":                            "Effort: Hi",
 		"{% if true %}" + text + "\n{{ 'b' }}{% endif %}\n":                        "Hi\nb",
 		"  {# it's #}\n  {%+ if true +%}\n" + text + " {% endif -%} \n {{ '}}' }}": "  \nHi }}",
+		"{% raw %}\n{{ a }} {\"b\": {% c}}{% endraw %}\n" + text:                   "\n{{ a }} {\"b\": {% c}}Hi",
 		"{% for part in messages[0].content %}{{ part.text }}{% endfor %}":         "Hi",
 	} {
 		if actual := tokens.Decode(renderInput(t, source, engine.Input{Messages: input.Messages[:1]})); actual != expected {
@@ -25,8 +26,9 @@ func TestTemplatesRenderAsInJinja2(t *testing.T) {
 		}
 	}
 	for filter, expected := range map[string]string{
-		"tojson":           `{"z": [1.0, 1000000.0, 1e-07, 12345678901234567890], "a": {}, "b": "&\n"}`,
-		"tojson(indent=1)": "{\n \"z\": [\n  1.0,\n  1000000.0,\n  1e-07,\n  12345678901234567890\n ],\n \"a\": {},\n \"b\": \"&\\n\"\n}",
+		"tojson":             `{"z": [1.0, 1000000.0, 1e-07, 12345678901234567890], "a": {}, "b": "&\n"}`,
+		"tojson(indent=' ')": "{\n \"z\": [\n  1.0,",
+		"tojson(indent=1)":   "{\n \"z\": [\n  1.0,\n  1000000.0,\n  1e-07,\n  12345678901234567890\n ],\n \"a\": {},\n \"b\": \"&\\n\"\n}",
 	} {
 		compiled, err := compileProgram("{{ messages[1].tool_calls[0].function.arguments|" + filter + " }}")
 		if err != nil {

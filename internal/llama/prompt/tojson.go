@@ -35,6 +35,8 @@ func formatJSON(arguments []jinja.Value, options map[string]jinja.Value) (jinja.
 	w := jsonWriter{itemSeparator: ", ", keySeparator: ": ", sortsKeys: options["sort_keys"].IsTruthy()}
 	if indent := options["indent"]; indent.IsInt() {
 		w.indent, w.itemSeparator = new(strings.Repeat(" ", int(indent.AsInt()))), ","
+	} else if indent.IsString() {
+		w.indent, w.itemSeparator = new(indent.AsString()), ","
 	}
 	if separators := options["separators"]; separators.IsList() {
 		w.itemSeparator, w.keySeparator = separators.AsList().Items[0].AsString(), separators.AsList().Items[1].AsString()
