@@ -18,4 +18,4 @@
 
 **Cost.** A client that disconnects, or whose gateway crashes, and that retries only after the timeout pays for both turns. Replies about such a turn have one more field, which older members ignore.
 
-**Tests.** `TestKeyOfAbandonedTurnStartsNewTurn`, `TestRetryKeepsBillOfDisconnectedRequest` and `TestKeyKeepsAbandonedStream`.
+**Tests.** `TestKeyOfAbandonedTurnStartsNewTurn`, `TestRetryCompletesBillOfDisconnectedRequest` and `TestKeyKeepsAbandonedStream`.

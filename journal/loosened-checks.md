@@ -189,3 +189,12 @@ An independent model-run review listed these.
 |---|---|
 | Acceptance scenarios without an overload run with the default queue. As many statuses may take over 3 s as the gateways have queued requests for over 1 s, and only near a node's outage. | They had run without the queue. The allowance is a count, because no response says that it was queued, so a short wait can excuse another request's late status. |
 | In the simulator and in `gatewaytest`, a crashed node's [exit report](bug-refusal-is-no-proof.md) never fails. | The real one gives up after 5 s without etcd. The simulator's power losses cover a missing report. |
+
+## Further changes that a second review listed
+
+| Change | Reason |
+|---|---|
+| The simulator's check for leftover objects lists only `sessions/`. | Members now write `probes/`. Stray objects elsewhere pass. |
+| The simulator's store model has neither the gateways' bills nor the table of idle timeouts. | Not built. In-process tests cover both. |
+| `TestRetryKeepsBillOfDisconnectedRequest` became `TestRetryCompletesBillOfDisconnectedRequest`, and `TestTenantsIdleTimeoutDeletesResidentSession` became `TestTenantsIdleTimeoutEvictsResidentSession`. | A key has one bill, and only gateways delete expired stored sessions. The review found both as strict. |
+| `TestContextQuota/sessions` has `max_tokens` 12,000 instead of 100,000, and one case of `TestRecoverTokens` has another spelling. | The quota now counts that output, and the server cannot send the former spelling. |

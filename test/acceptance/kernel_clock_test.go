@@ -10,7 +10,7 @@ import (
 	"time"
 )
 
-// These tests assert no time limit, so ".ci/run shipped" can run them on the kernel's clock, with the binary of the Dockerfile.
+// These tests assert no limit on pauses, so ".ci/run shipped" can run them on the kernel's clock, with the binary of the Dockerfile.
 
 // runCompleteTurns accepts pauses and retryable errors, but no lost session.
 func runCompleteTurns(w *worker) {

@@ -183,7 +183,7 @@ func newRestoreCommand() *cobra.Command {
 
 Stop all coordinators and empty their data directories. Run this command for each,
 with the same FILE and that coordinator's usual flags, then start them again.
-Every session from before the restore ends with an error.`,
+Every running turn ends with an error, and without a store every session.`,
 		Args: cobra.ExactArgs(1),
 		RunE: func(command *cobra.Command, arguments []string) error {
 			config.TLSDirectory = options.TLSDirectory

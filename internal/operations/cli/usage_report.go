@@ -34,15 +34,14 @@ func newUsageCommand() *cobra.Command {
 		Short: "Sum the usage records in the members' logs or in the store",
 		Long: `Sum the tokens of each tenant and model, counting each turn once.
 
-Give it the cluster's --store, the logs of all nodes together, or both.
+Give it the cluster's --store, the logs of all nodes and gateways together, or both.
 LOG is a file, a directory with *.log* files, or - for standard input. It may be
-compressed with gzip, zstd, xz or bzip2.
+compressed with gzip, zstd, xz or bzip2. For a local cluster's directory, it also reads DIR/store.
 
 Several nodes log each turn, which belongs to the period of its first record. Include the
 logs of the day before the period, or a late copy counts again.
 
-For a period in which release 369a5d5 ran, also include the gateways' logs, and all logs
-from the start of each turn.`,
+For a period in which release 369a5d5 ran, include all logs from the start of each turn.`,
 		Example: `  tandem usage .tandem
   journalctl -o cat -u 'tandem-*' | tandem usage - --since 2027-01-01 --until 2027-02-01`,
 		RunE: func(command *cobra.Command, paths []string) error {
@@ -68,7 +67,7 @@ from the start of each turn.`,
 			return writeUsageTotals(command.OutOrStdout(), &period)
 		},
 	}
-	command.Flags().Var(&store, "store", "the cluster's object store, to which each node writes its records every 10 s")
+	command.Flags().Var(&store, "store", "the cluster's object store, to which members write their records every 10 s")
 	timeFormats := []string{time.RFC3339, time.DateTime, time.DateOnly}
 	command.Flags().TimeVar(&period.Since, "since", time.Time{}, timeFormats, "start of the period: a date in UTC, or an RFC 3339 time")
 	command.Flags().TimeVar(&period.Until, "until", time.Time{}, timeFormats, "end of the period, which is excluded")

@@ -41,7 +41,7 @@ func TestRareSeedsOfVariants(t *testing.T) {
 		func(seed uint64, _ time.Duration) Result { return RunHybrid(seed, nil) })
 	checkKnownSeeds(t, map[uint64]knownSeed{
 		920001218: {}, 920002719: {}, 17768: {}, 950003961: {},
-		17802: {violation: "^long pause "}, // A delete withholds a stream's events while the store fails.
+		17802: {violation: `^long pause .* has waited 8\.2`}, // A delete withholds a stream's events while the store fails.
 	},
 		func(seed uint64, _ time.Duration) Result { return RunWithStore(seed, nil) })
 	checkKnownSeeds(t, map[uint64]knownSeed{
