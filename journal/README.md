@@ -385,6 +385,7 @@ Start with [pairing.md](pairing.md), [fencing.md](fencing.md), [core-redesign.md
 - [A refused request had billed turns](bug-refused-request-has-billed-turns.md)
 - [A refused turn restarted a stored session's idle timeout](bug-refused-turn-renews.md)
 - [A gateway that refused connections counted as fenced](bug-refusing-gateway-counted-as-fenced.md)
+- [With llama-server, a large union of objects ended with 400](bug-rejected-token-is-repeated.md)
 - [No alert saw the streams of a reloaded gateway](bug-reload-hides-metrics.md)
 - [A gateway could not be reloaded after its first cell's removal](bug-reload-refused-after-cell-removal.md)
 - [A removed cell's streams continued](bug-removed-cell-keeps-streaming.md)
