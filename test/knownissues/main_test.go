@@ -75,6 +75,9 @@ func TestLimitsBoundPausesAndErrors(t *testing.T) {
 }
 
 func TestKnownIssues(t *testing.T) {
+	for name, reproduction := range exclusiveReproductions {
+		t.Run(name, func(t *testing.T) { reproduction.checkViolations(t, runScript(t, reproduction.command)) })
+	}
 	t.Parallel()
 	for name, reproduction := range reproductions {
 		t.Run(name, func(t *testing.T) {

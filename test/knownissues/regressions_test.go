@@ -38,6 +38,5 @@ var regressions = map[string]string{
 // members would get less CPU than they state, and would take that script's.
 var exclusiveRegressions = map[string]string{
 	"branch_misses_cache":      "clients/branch_misses_cache.py",
-	"cpu_shortage":             "faults/cpu_shortage.py",
 	"drain_under_cpu_shortage": "faults/drain_under_cpu_shortage.py",
 }

@@ -24,3 +24,8 @@ var reproductions = map[string]reproduction{
 
 	"dead_standby_without_quorum": {"core/dead_standby_without_quorum.py", issue{Violation: `buddy: \{('[^']*(session_unavailable|done length)': \d+(, )?)+\}$`}},
 }
+
+// exclusiveReproductions run alone, like exclusiveRegressions.
+var exclusiveReproductions = map[string]reproduction{
+	"cpu_shortage": {"faults/cpu_shortage.py", issue{Violation: streamSummary, Limits: limits{"seconds": 20, "paused": 900}, IsIntermittent: true}},
+}
