@@ -16,3 +16,9 @@
 **Cost.** If a gateway has had no working owner for a second, and a client then deletes the session before the next reply or event, the request gets 503 instead of 404. This applies to unstored requests, and to stored responses before their first token. The session API's stored turns are unchanged.
 
 **Tests.** `TestExpiredUnconfirmedResponseIsRetryable` and `TestDeletionOfConfirmedResponseIsFinal` in the simulator, `TestAbsenceIsFinalUnlessTurnMayHaveExpired`, and `create_after_frozen_gateway` in `TestFixedIssues`.
+
+## A repeated create found its turn erased
+
+`create_after_frozen_gateway` failed once in three whole runs, and once in about 20 further ones, which gave the message "the response to this request was deleted". By the code, the gateway had not accepted the reply before its freeze, the owner had erased the turn, and the gateway then repeated the create. Whether 5be62f35 has this was not checked.
+
+No client knows a key that the gateway has just drawn, so the absence of its session or turn is now a 503. Only that script tests it, and only by chance.

@@ -195,7 +195,12 @@ func openNewTurn(ctx context.Context, service *api.Service, request *api.Request
 		operation.Key, operation.KeyIsNew = request.Tenant.MakeKey(operation.Lifetime.MarkSessionID(cryptorand.Text())), true
 	}
 	operation.Nonce = rand.Uint64() | 1
-	return service.Open(ctx, request.Tenant, *operation)
+	call, err := service.Open(ctx, request.Tenant, *operation)
+	// No client knows a new key, so its turn can only have expired, before the gateway repeated the create.
+	if err != nil && operation.KeyIsNew && (err.Code == wire.CodeNotFound || err.Code == wire.CodeSessionDeleted) {
+		return nil, api.NewError(wire.CodeSessionUnavailable, "the turn expired while its node could not reach the gateway")
+	}
+	return call, err
 }
 
 // CountTokens returns the length of the input of operation.
